@@ -14,6 +14,11 @@ public final class MessageMemory {
 
     private MessageMemory() {}
 
+    /** Returns a watchdog for the reading of a message that has a reservation. */
+    public static StallWatchdog watchMessage() {
+        return new StallWatchdog(LIMITER);
+    }
+
     /** Waits until a message of {@code byteCount} may be read. */
     public static HeapLimiter.Reservation reserveForMessage(long byteCount) {
         return byteCount <= MAX_UNRESERVED_BYTES ? () -> {} : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount);

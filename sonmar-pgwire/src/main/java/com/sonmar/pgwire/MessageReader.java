@@ -65,6 +65,16 @@ final class MessageReader {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "the message of %d bytes exceeds the limit of %d bytes", length, maxBytes);
         }
+        if (length <= MessageMemory.MAX_UNRESERVED_BYTES) {
+            return receiveBody(() -> {});
+        }
+        try (StallWatchdog watchdog = MessageMemory.watchMessage()) {
+            return receiveBody(watchdog::recordProgress);
+        }
+    }
+
+    private MessageBody receiveBody(Runnable progressListener) {
+        int length = remainingBodyBytes;
         byte[] body = new byte[Math.min(length, BUFFER_BYTES)];
         int size = 0;
         while (size < length) {
@@ -72,6 +82,7 @@ final class MessageReader {
                 body = Arrays.copyOf(body, (int) Math.min(length, 4L * size));
             }
             size += readBodyPart(body, size, body.length - size);
+            progressListener.run();
         }
         return new MessageBody(body);
     }

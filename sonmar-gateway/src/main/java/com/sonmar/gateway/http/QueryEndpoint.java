@@ -17,6 +17,7 @@ import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.pgwire.MessageMemory;
 import com.sonmar.pgwire.ResultColumn;
+import com.sonmar.pgwire.StallWatchdog;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
@@ -99,7 +100,13 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
     }
 
     private JsonNode readRequest(byte[] prefix, InputStream body) throws IOException {
-        byte[] bytes = Bytes.concat(prefix, body.readNBytes(Math.max(0, limits.maxRequestBytes() + 1 - prefix.length)));
+        byte[] bytes = prefix;
+        if (prefix.length > MessageMemory.MAX_UNRESERVED_BYTES) {
+            try (StallWatchdog watchdog = MessageMemory.watchMessage()) {
+                bytes = Bytes.concat(
+                        prefix, watchdog.readBytes(body, Math.max(0, limits.maxRequestBytes() + 1 - prefix.length)));
+            }
+        }
         if (bytes.length > limits.maxRequestBytes()) {
             throw new HttpFailure(
                     HttpURLConnection.HTTP_ENTITY_TOO_LARGE,

@@ -6,9 +6,12 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -76,6 +79,38 @@ class GatewayHeapTest {
 
             assertThat(client.queryValue("EXECUTE measure ('" + "x".repeat(100_000) + "')"))
                     .isEqualTo("100000");
+        }
+    }
+
+    /** Each stalled request has reserved as much as a message can, so the next one waits for it. */
+    @Test
+    void disconnectsStalledClientsForWhichOthersWait() throws IOException, SQLException {
+        int declaredBytes = 30 << 20;
+        byte[] prefix = new byte[20 << 20];
+        URI httpUri = cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri("/");
+        try (Socket httpSocket = new Socket(httpUri.getHost(), httpUri.getPort());
+                SqlClient client = new SqlClient(cluster.openConnection())) {
+            URI sqlUri = URI.create(client.connection().getMetaData().getURL().substring("jdbc:".length()));
+            try (Socket sqlSocket = new Socket(sqlUri.getHost(), sqlUri.getPort())) {
+                DataOutputStream sqlOutput = new DataOutputStream(sqlSocket.getOutputStream());
+                byte[] parameters = "user\0sonmar\0\0".getBytes(StandardCharsets.UTF_8);
+                sqlOutput.writeInt(2 * Integer.BYTES + parameters.length);
+                sqlOutput.writeInt(3 << 16);
+                sqlOutput.write(parameters);
+                sqlOutput.writeByte('Q');
+                sqlOutput.writeInt(declaredBytes);
+                // It exceeds the socket's buffers, so a write returns only once the gateway has reserved the message.
+                sqlOutput.write(prefix);
+                httpSocket
+                        .getOutputStream()
+                        .write("POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+                                .formatted(declaredBytes)
+                                .getBytes(StandardCharsets.UTF_8));
+                httpSocket.getOutputStream().write(prefix);
+
+                assertThat(client.queryValue("SELECT length('" + "x".repeat(5_000_000) + "')"))
+                        .isEqualTo("5000000");
+            }
         }
     }
 
