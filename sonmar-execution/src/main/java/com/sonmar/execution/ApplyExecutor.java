@@ -86,10 +86,8 @@ final class ApplyExecutor {
         AtomicReference<@Nullable SonmarException> failure = new AtomicReference<>();
         List<Supplier<PipelineRelation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
             try {
-
-                Batch rows = plans.collectRows(plans.preparePlan(
+                return plans.bufferRows(plans.preparePlan(
                         isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
-                return PipelineRelation.of(rows, node.subquery().getOutputTypes());
             } catch (SonmarException error) {
                 if (!isDataError(error)) {
                     throw error;

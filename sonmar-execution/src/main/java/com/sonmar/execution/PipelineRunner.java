@@ -194,8 +194,13 @@ final class PipelineRunner {
 
     /** Returns the rows of {@code relation} in its order, in bounded memory. */
     BatchStream streamRows(PipelineRelation relation) {
+        return streamRows(relation, TopNBuffer.UNLIMITED);
+    }
+
+    /** Returns the first {@code limit} rows of {@code relation} in its order, in bounded memory. */
+    BatchStream streamRows(PipelineRelation relation, long limit) {
         int columnCount = relation.getTypes().size();
-        return fillBuffer(relation, TopNBuffer.UNLIMITED)
+        return fillBuffer(relation, limit)
                 .takeSortedRows()
                 .flatMap(rows -> BatchStream.of(List.of(Batches.sliceColumns(rows, 0, columnCount))));
     }

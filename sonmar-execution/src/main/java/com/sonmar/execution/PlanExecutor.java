@@ -239,13 +239,13 @@ public final class PlanExecutor {
 
     /** Only a row number identifies a group for random(). */
     private PipelineRelation numberGroups(PipelineRelation groups) {
-        return randomCalls.hasCalls() ? numberRows(groups, 0) : groups;
+        return randomCalls.hasCalls() ? numberRows(groups, 0, TopNBuffer.UNLIMITED) : groups;
     }
 
-    /** Returns the rows of {@code relation} from index {@code offset} on, ordered by their row numbers. They may spill. */
-    private PipelineRelation numberRows(PipelineRelation relation, long offset) {
+    /** Returns the rows of {@code relation} from index {@code offset} to {@code endRow}, ordered by their row numbers. They may spill. */
+    private PipelineRelation numberRows(PipelineRelation relation, long offset, long endRow) {
         SpillBuffer rows = new SpillBuffer(budget);
-        try (BatchStream stream = runner.streamRows(relation)) {
+        try (BatchStream stream = runner.streamRows(relation, endRow)) {
             long remainingOffset = offset;
             for (Batch batch = stream.readNext(); batch != null; batch = stream.readNext()) {
                 int skippedCount = (int) Math.min(remainingOffset, batch.rowCount());
@@ -265,11 +265,13 @@ public final class PlanExecutor {
             return PipelineRelation.of(Batch.concatenate(types, List.of()), types);
         }
         if (count == TopNBuffer.UNLIMITED) {
-            return numberRows(executeNode(node.input()), offset);
+            return numberRows(executeNode(node.input()), offset, TopNBuffer.UNLIMITED);
         }
         long endRow = LongMath.saturatedAdd(offset, count);
-        Batch rows = runner.collectRows(executeFirstRows(node.input(), null, endRow), endRow);
-        return PipelineRelation.of(rows.slice((int) Math.min(offset, rows.rowCount()), rows.rowCount()), types);
+        PipelineRelation firstRows = executeFirstRows(node.input(), null, endRow);
+        return offset == 0
+                ? PipelineRelation.of(runner.collectRows(firstRows, endRow), types)
+                : numberRows(firstRows, offset, endRow);
     }
 
     /** Executes a plan of which only the first {@code count} rows by {@code key}, or else by its own order, are needed. */
@@ -402,6 +404,11 @@ public final class PlanExecutor {
         @Override
         public Batch collectRows(PlanNode plan) {
             return runner.collectRows(PlanExecutor.this.executeNode(plan), TopNBuffer.UNLIMITED);
+        }
+
+        @Override
+        public PipelineRelation bufferRows(PlanNode plan) {
+            return numberRows(PlanExecutor.this.executeNode(plan), 0, TopNBuffer.UNLIMITED);
         }
     }
 }

@@ -19,6 +19,9 @@ interface SubplanRunner {
     /** Returns all rows of {@code plan} in their order, and counts them against the memory limit. */
     Batch collectRows(PlanNode plan);
 
+    /** Evaluates all rows of {@code plan} now, and keeps them in their order. They may spill. */
+    PipelineRelation bufferRows(PlanNode plan);
+
     /** Returns a leaf that outputs {@code rows}. */
     static PlanNode createLeaf(Batch rows, List<DataType> types) {
         return new PlanNode.Evaluated(PipelineRelation.of(rows, types));
