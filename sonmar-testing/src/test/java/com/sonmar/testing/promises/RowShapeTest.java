@@ -70,6 +70,10 @@ class RowShapeTest {
                     1000);
         }
 
+        Shape withKey() {
+            return new Shape(table, true, columns, values, condition, roundRowCount);
+        }
+
         List<String> createRow(int id) {
             return Stream.concat(Stream.of(Integer.toString(id)), values.apply(id).stream())
                     .toList();
@@ -93,6 +97,10 @@ class RowShapeTest {
                                 Shape.ofText("random_1mb", false, 1_000_000, 30),
                                 Shape.ofText("repeated_8mb", true, MAX_VALUE_LENGTH, 12),
                                 Shape.ofText("random_8mb", false, MAX_VALUE_LENGTH, 5),
+                                Shape.ofText("keyed_repeated_20kb", true, 20_000, 6000)
+                                        .withKey(),
+                                Shape.ofText("keyed_repeated_8mb", true, MAX_VALUE_LENGTH, 12)
+                                        .withKey(),
                                 Shape.ofColumnCount(800, true),
                                 Shape.ofColumnCount(1600, false)),
                         IntStream.range(0, SMALL_TABLE_COUNT)
@@ -106,6 +114,10 @@ class RowShapeTest {
             callProcedure("pause_tiering", shapes);
             for (Shape shape : shapes) {
                 copyRows(shape, round);
+                if (shape.isKeyed()) {
+                    // The second round thus supersedes archived rows, which gives compaction deleted ones.
+                    cluster.execute("INSERT INTO %1$s SELECT * FROM %1$s WHERE id %% 5 = 0".formatted(shape.table()));
+                }
             }
             checkRows(shapes, round + 1);
             callProcedure("resume_tiering", shapes);
