@@ -2,12 +2,18 @@ package com.sonmar.logserver.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +37,28 @@ class UncachedReadTest {
             }
             assertThatThrownBy(() -> disk.readUncached("file", FILE_BYTES - 1, ByteBuffer.allocate(2)))
                     .isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void bypassesThePageCache(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("file");
+        int blockBytes = Math.toIntExact(Files.getFileStore(directory).getBlockSize());
+        try (Arena arena = Arena.ofConfined();
+                FileChannel channel = FileChannel.open(
+                        file,
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        ExtendedOpenOption.DIRECT);
+                FileDisk disk = new FileDisk(directory)) {
+            channel.write(arena.allocate(blockBytes, blockBytes).asByteBuffer());
+            MemorySegment pages = channel.map(FileChannel.MapMode.READ_ONLY, 0, blockBytes, arena);
+            assumeFalse(pages.isLoaded(), "the file system keeps every page in memory");
+
+            disk.readUncached("file", 0, ByteBuffer.allocate(blockBytes));
+
+            assertThat(pages.isLoaded()).isFalse();
         }
     }
 }
