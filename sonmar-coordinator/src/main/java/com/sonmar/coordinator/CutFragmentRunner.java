@@ -23,6 +23,7 @@ import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -55,8 +56,6 @@ record CutFragmentRunner(
         TailEstimates tailRowCounts)
         implements FragmentRunner {
 
-    /** A worker keeps a whole copy of a table with at most this many rows. */
-    private static final long SMALL_TABLE_ROW_COUNT = 20_000;
     /** With this many archived rows a table is too large to broadcast, whatever its tail. */
     private static final long LARGE_TABLE_ROW_COUNT = 10_000_000;
 
@@ -257,8 +256,8 @@ record CutFragmentRunner(
                     budget,
                     (scanned, partitioning) -> shuffleScan(table, scanned, partitioning));
         }
-        return archive.loadSnapshot(table).getRowCount() > SMALL_TABLE_ROW_COUNT
-                        || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT
+        return archive.loadSnapshot(table).getRowCount() > CacheRequest.SMALL_TABLE_ROW_COUNT
+                        || estimateTailRowCount(table) > CacheRequest.SMALL_TABLE_ROW_COUNT
                 ? CacheResult.of(
                         ViewRouter.isKeyLookup(fragment) ? CacheOutcome.KEY_LOOKUP : CacheOutcome.NOT_AGGREGATE)
                 : views.readSmallTable(tableCut, fragment, budget);

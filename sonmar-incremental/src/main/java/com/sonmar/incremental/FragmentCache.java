@@ -1,6 +1,5 @@
 package com.sonmar.incremental;
 
-import com.sonmar.archive.Archive;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.settings.Settings;
@@ -41,6 +40,7 @@ import java.util.function.Supplier;
  */
 public final class FragmentCache implements AutoCloseable {
     private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration PRELOAD_INTERVAL = Duration.ofSeconds(2);
     private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CUBE_UPDATE_INTERVAL = Duration.ofSeconds(30);
 
@@ -69,7 +69,6 @@ public final class FragmentCache implements AutoCloseable {
             Settings settings) {
         Supplier<Positions> committedPositions =
                 () -> Positions.of(Futures.getResult(log.runCutRound()).positions());
-        Archive archive = context.snapshots().archive();
         budgetBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(IncrementalSettings.HEAP_FRACTION));
         runningMemory = new MemoryPool(
                 (long) (RUNNING_FRACTION * budgetBytes), settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT), null);
@@ -78,8 +77,9 @@ public final class FragmentCache implements AutoCloseable {
         views = new Views(peers, context.snapshots(), (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
         cubes = new Cubes(new CubeContext(
                 context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
-        smallTables = new SmallTables(archive, tails, context.splits(), (long) (SMALL_TABLE_FRACTION * budgetBytes));
+        smallTables = new SmallTables(context, tails, (long) (SMALL_TABLE_FRACTION * budgetBytes));
         repeatUntilClosed(EVICTION_INTERVAL, this::evictOverBudget);
+        repeatUntilClosed(PRELOAD_INTERVAL, smallTables::preloadFiles);
         repeatUntilClosed(IDLE_STEP_INTERVAL, () -> views.stepIdleViews(committedPositions));
         repeatUntilClosed(CUBE_UPDATE_INTERVAL, cubes::addLateRows);
     }

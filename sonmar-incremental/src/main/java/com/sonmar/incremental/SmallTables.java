@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -13,14 +14,15 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
+import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.SplitPlanner;
-import com.sonmar.union.SplitReader;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import java.time.Duration;
@@ -34,21 +36,22 @@ import org.jspecify.annotations.Nullable;
 final class SmallTables {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_CONCURRENT_SPLITS = 16;
+    private static final int MAX_CONCURRENT_PRELOAD_COUNT = 16;
 
     private final long maxBytes;
+    private final StoreContext context;
     private final Archive archive;
     private final TailStore tails;
-    private final SplitReader splits;
     private final Cache<TableKey, Copy> copies;
 
     /** The table has {@code rows} from {@code start} to {@code end}. */
-    private record Copy(List<Integer> columns, Batch rows, Positions start, Positions end) {}
+    private record Copy(List<Integer> columns, Batch rows, TableCut start, Positions end) {}
 
-    SmallTables(Archive archive, TailStore tails, SplitReader splits, long maxBytes) {
+    SmallTables(StoreContext context, TailStore tails, long maxBytes) {
         this.maxBytes = maxBytes;
-        this.archive = archive;
+        this.context = context;
+        archive = context.snapshots().archive();
         this.tails = tails;
-        this.splits = splits;
         copies = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(IDLE_TIMEOUT)
@@ -79,9 +82,41 @@ final class SmallTables {
         return CacheResult.of(CacheOutcome.SMALL_TABLE, copy.rows.rowCount(), executor.finish());
     }
 
+    /** Caches the files of each copied table's newest snapshot, so that a change can be read while the object store is down. */
+    void preloadFiles() {
+        TaskGroup.mapConcurrently(
+                List.copyOf(copies.asMap().values()),
+                MAX_CONCURRENT_PRELOAD_COUNT,
+                copy -> CacheResult.catchFailure(() -> preloadFiles(copy)));
+    }
+
+    private CacheResult preloadFiles(Copy copy) {
+        context.snapshots()
+                .findNewest(copy.start)
+                .filter(this::hasSmallArchive)
+                .ifPresent(cut -> context.changes()
+                        .preloadFiles(
+                                cut.entry(),
+                                cut.listShards(),
+                                copy.columns,
+                                Long.MAX_VALUE,
+                                context.scheduler()::runInBackground));
+        return CacheResult.of(CacheOutcome.SMALL_TABLE);
+    }
+
+    /** The table may have grown since it was copied. */
+    private boolean hasSmallArchive(TableCut cut) {
+        ArchiveSnapshot snapshot = archive.loadSnapshot(cut.entry());
+        return snapshot.getRowCount() <= CacheRequest.SMALL_TABLE_ROW_COUNT
+                && snapshot.findTotals()
+                        .filter(totals -> totals.sizeInBytes() <= maxBytes)
+                        .isPresent();
+    }
+
     private boolean isUnchanged(Copy copy, TableCut cut) {
-        if (!copy.start.isAtOrBefore(cut.positions()) || cut.positions().isAtOrBefore(copy.end)) {
-            return copy.start.isAtOrBefore(cut.positions());
+        if (!copy.start.positions().isAtOrBefore(cut.positions())
+                || cut.positions().isAtOrBefore(copy.end)) {
+            return copy.start.positions().isAtOrBefore(cut.positions());
         }
         Positions coverage = Positions.of(archive.loadCoverage(cut.entry()).positions());
         List<LogRange> ranges = copy.end.listRanges(cut.positions(), cut.listShards());
@@ -103,7 +138,9 @@ final class SmallTables {
                         SplitPlanner.planSplits(
                                 archive, cut.entry(), cut.positions().toList(), ScanBounds.ALL),
                         MAX_CONCURRENT_SPLITS,
-                        split -> splits.open(cut.entry(), split, ScanBounds.ALL).runs())
+                        split -> context.splits()
+                                .open(cut.entry(), split, ScanBounds.ALL)
+                                .runs())
                 .stream()
                 .<RowRun>flatMap(List::stream)
                 .toList();
@@ -138,7 +175,7 @@ final class SmallTables {
                 columns,
                 Batch.concatenate(
                         columns.stream().map(cut.getDefinition()::getColumnType).toList(), batches),
-                cut.positions(),
+                cut,
                 cut.positions());
     }
 

@@ -101,7 +101,7 @@ public final class ChangeReader {
         return rows;
     }
 
-    /** Loads what {@link #readChanges} needs of a keyed table's newest files, until they have {@code maxRowCount} rows. */
+    /** Caches the columns, deletion vectors and key indexes of a table's newest files, until they have {@code maxRowCount} rows. */
     public void preloadFiles(
             TableEntry table,
             List<Integer> shards,
@@ -117,7 +117,8 @@ public final class ChangeReader {
             for (int index = 0; index < groups.size() && rowCount < maxRowCount; index++) {
                 for (ArchiveFile file :
                         snapshot.listFiles(groups.get(index), Long.MAX_VALUE).reversed()) {
-                    if (shards.contains(file.shard()) && rowCount < maxRowCount) {
+                    if ((file.shard() == ArchiveFile.ANY_SHARD || shards.contains(file.shard()))
+                            && rowCount < maxRowCount) {
                         rowCount += file.rowCount();
                         tasks.submit(() -> preloadFile(table.definition(), file, columns, stepRunner));
                     }
@@ -130,7 +131,9 @@ public final class ChangeReader {
     private void preloadFile(
             TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Supplier<?>> stepRunner) {
         reader.loadDeletedRows(file);
-        locator.loadIndex(table, file);
+        if (table.isKeyed()) {
+            locator.loadIndex(table, file);
+        }
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
             try (ReadBudget.Reservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
                 stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));

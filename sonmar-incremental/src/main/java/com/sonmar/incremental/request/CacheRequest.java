@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call to a worker's cache. */
 public sealed interface CacheRequest {
+    /** A worker keeps a whole copy of a table with at most this many rows. */
+    long SMALL_TABLE_ROW_COUNT = 20_000;
+
     /**
      * From a gateway to a view's owner: the output of an aggregating fragment, or of any fragment of a small table.
      *

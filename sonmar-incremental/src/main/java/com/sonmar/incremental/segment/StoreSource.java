@@ -3,10 +3,12 @@ package com.sonmar.incremental.segment;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.HiddenColumn;
@@ -19,6 +21,7 @@ import com.sonmar.incremental.request.TableCut;
 import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +39,7 @@ final class StoreSource {
     private static final int MAX_SPECULATIVE_COLUMN_COUNT = 16;
     private static final int MAX_SAMPLED_EXCESS_BYTES = 4 << 10;
     private static final int MAX_SECONDARY_CANDIDATE_COUNT = 3;
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     /** The large values that one load or one read of changes may hold on the heap. */
     private static final long MAX_EXCESS_BYTES = Runtime.getRuntime().maxMemory() / 16;
@@ -96,6 +100,9 @@ final class StoreSource {
     void recordFragment(Fragment fragment) {
         filters.recordFilters(fragment);
         if (!columns.containsAll(fragment.columns())) {
+            if (isSampled && getTable().isKeyed() && cut.entry().archive() != null) {
+                checkObjectStore();
+            }
             addColumns(fragment.columns());
         }
         while (!isSampled) {
@@ -150,6 +157,24 @@ final class StoreSource {
                 .max(Map.Entry.comparingByValue())
                 .ifPresent(entry -> clusterColumn = entry.getKey());
         return clusterColumn;
+    }
+
+    /**
+     * Throws SQLSTATE 58030 during an outage. A keyed table's changes read each of the store's columns from the archive,
+     * so a column whose files cannot be loaded would stop all of its views.
+     */
+    private void checkObjectStore() {
+        ObjectStore store = context.snapshots().archive().getStore();
+        boolean isReachable = IntStream.range(0, store.getEndpointCount())
+                .mapToObj(endpointIndex -> store.probeEndpoint(endpointIndex, PROBE_TIMEOUT))
+                .toList()
+                .stream()
+                .allMatch(Futures::getResult);
+        if (!isReachable) {
+            throw SqlState.IO_ERROR.toException(
+                    "cannot load another column of table %s: the object store did not reply within %d s",
+                    getTable().name(), PROBE_TIMEOUT.toSeconds());
+        }
     }
 
     private synchronized void addColumns(List<Integer> added) {
