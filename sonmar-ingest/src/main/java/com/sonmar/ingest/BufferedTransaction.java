@@ -58,6 +58,7 @@ final class BufferedTransaction implements WriteTransaction {
     /** By table ID and client's key, those of {@code unstoredKeys} whose writes are deferred, and not added again yet. */
     private final Table<Long, String, DeferredKey> deferredKeys = HashBasedTable.create();
 
+    private final FollowingWriteGuard followingWriteGuard = new FollowingWriteGuard();
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -312,6 +313,7 @@ final class BufferedTransaction implements WriteTransaction {
             }
             List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : ConditionalRun.mergeWrites(writes.subList(appendedWriteCount, endIndex))) {
+                followingWriteGuard.claimWrite(write);
                 rowCounts.addAll(write.append(countChange));
             }
             appendedWriteCount = endIndex;
@@ -379,16 +381,17 @@ final class BufferedTransaction implements WriteTransaction {
         }
         if (key == null) {
             long rowCount = addCommand(command, options, cut);
-            if (rowCount > 0 && copy.isRetry() && cut.isTransactionCut()) {
-                throw RetriedMoves.createUncopiedRowsError(copy, command.table());
+            if (rowCount > 0 && copy.isRetry()) {
+                RetriedMoves.checkRepeatable(copy, command);
+                checkRowsCopied(copy, command.table());
             }
             return rowCount;
         }
         if (isWritten(command.table()) || command.listSourceTables().stream().anyMatch(this::isWritten)) {
             // The copy's cut lacks the rows that this transaction has written since.
             long rowCount = addRegisteredWrite(command, options, key, cut);
-            if (!(writes.getLast() instanceof RegisteredWrite)) {
-                RetriedMoves.checkRowsCopied(context, copy, command.table(), writes.getLast());
+            if (copy.isRetry() && !(writes.getLast() instanceof RegisteredWrite change && change.isRetry())) {
+                checkRowsCopied(copy, command.table());
             }
             return rowCount;
         }
@@ -397,6 +400,12 @@ final class BufferedTransaction implements WriteTransaction {
             followsRetriedCopy = true;
         }
         return addRegisteredWrite(command, options, key, cut);
+    }
+
+    /** Makes the last write change only rows that {@code copy} has read, also after a conflict. */
+    private void checkRowsCopied(RegisteredWrite copy, TableDefinition table) {
+        RetriedMoves.checkRowsCopied(context, copy, table, writes.getLast());
+        followsRetriedCopy = true;
     }
 
     private long addCommand(WriteCommand command, WriteOptions options, CutEvaluator cut) {

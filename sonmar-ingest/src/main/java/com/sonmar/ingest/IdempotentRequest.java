@@ -175,6 +175,14 @@ final class IdempotentRequest {
                 toCommitKey(registration, digest), new RequestRegistration(new byte[0], new byte[0])));
     }
 
+    /** Returns whether this is the first attempt to claim the writes after that of {@code registration}, since the table's last TRUNCATE. */
+    boolean claimFollowingWrites(KeyRegistration registration, long truncateVersion) {
+        RequestRegistration claim = Futures.getResult(log.registerRequest(
+                "claim:" + registration.attempt().attemptId() + ":" + truncateVersion,
+                new RequestRegistration(new byte[0], MessageCodec.encode(attemptId))));
+        return MessageCodec.decode(claim.context(), String.class).equals(attemptId);
+    }
+
     boolean hasRecordedCommit(KeyRegistration registration, String digest) {
         return Futures.getResult(log.findRegistration(toCommitKey(registration, digest)))
                 .isPresent();

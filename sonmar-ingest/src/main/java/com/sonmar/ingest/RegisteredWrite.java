@@ -181,6 +181,13 @@ final class RegisteredWrite implements BufferedWrite {
         request.recordCommit(requireNonNull(registration), digest);
     }
 
+    /** Throws 40003 if another attempt has begun to append the statements that follow this write. */
+    void claimFollowingWrites() {
+        if (!request.claimFollowingWrites(requireNonNull(registration), table.truncateVersion())) {
+            throw outcome.createOverlapError(getClientKey());
+        }
+    }
+
     boolean hasRecordedCommit(String digest) {
         return request.hasRecordedCommit(requireNonNull(registration), digest);
     }

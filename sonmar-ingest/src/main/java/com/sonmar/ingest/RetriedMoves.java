@@ -4,6 +4,8 @@ import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +40,16 @@ final class RetriedMoves {
         return sourcesByWriteIndex.keySet();
     }
 
+    /** Throws 0A000 if {@code change} could match an unchanged row that it did not match in the first attempt, as with {@code now()}. */
+    static void checkRepeatable(RegisteredWrite copy, WriteCommand change) {
+        if (!change.listSourceTables().isEmpty()
+                || Plans.containsNode(
+                        StatementRows.getSource(change),
+                        node -> Plans.getExpressions(node).stream().anyMatch(FunctionResolver::dependsOnStatement))) {
+            throw createUncopiedRowsError(copy, change.table());
+        }
+    }
+
     /** Throws 0A000 unless the rows that {@code change} replaces in {@code table} are still those that {@code copy} has read. */
     static void checkRowsCopied(
             WriteContext context, RegisteredWrite copy, TableDefinition table, BufferedWrite change) {
@@ -62,7 +74,7 @@ final class RetriedMoves {
         }
     }
 
-    static SonmarException createUncopiedRowsError(RegisteredWrite copy, TableDefinition table) {
+    private static SonmarException createUncopiedRowsError(RegisteredWrite copy, TableDefinition table) {
         return SqlState.FEATURE_NOT_SUPPORTED.toException(
                 "an earlier attempt with idempotency key \"%s\" has copied table \"%s\", so this statement could change rows that were not copied; check the table, and run the transaction with new keys",
                 copy.getClientKey(), table.name());

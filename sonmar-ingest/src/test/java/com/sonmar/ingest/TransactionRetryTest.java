@@ -111,6 +111,19 @@ class TransactionRetryTest extends WriteFixture {
     }
 
     @Test
+    void overtakenAttemptDoesNotRepeatTheUpdateAfterItsReload() {
+        gateway.execute(DELETE_ALL, NO_KEY);
+        Consumer<WriteTransaction> writes = transaction -> {
+            addReload(transaction);
+            transaction.add(createIncrement(Expressions.TRUE), createOptions("increment", null));
+        };
+        runBeforeNextAppend(() -> commitTransaction(writes));
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> commitTransaction(writes));
+        commitTransaction(writes);
+        assertThat(readCounters().values()).hasSize(LOADED_ROW_COUNT).containsOnly(1L);
+    }
+
+    @Test
     void earlierStageDeletesNoRowThatAnotherAttemptStoresDuringItsAppend() {
         try (WriteTransaction transaction = gateway.beginTransaction()) {
             transaction.add(DELETE_ALL, createOptions("delete", null));

@@ -60,6 +60,38 @@ class MessageRetryTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN;" + COPY + "DELETE FROM source WHERE id = 1; DELETE FROM source; COMMIT",
+                "BEGIN;" + COPY + "INSERT INTO source VALUES (9, 0); DELETE FROM source; COMMIT",
+                "BEGIN;" + COPY + "INSERT INTO source VALUES (3, 0) ON CONFLICT (id) DO UPDATE SET n = source.n - 30;"
+                        + "DELETE FROM source WHERE id = 1; COMMIT",
+                "UPDATE source SET n = -n;" + COPY + "DELETE FROM source WHERE n < 0"
+            })
+    void retriedMoveChangesNoRowThatItHasNotCopied(String move) throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10), (2, 20)");
+        first.execute(move);
+        second.execute("DELETE FROM source; INSERT INTO source VALUES (3, 30)");
+
+        first.assertFails("0A000", move);
+
+        assertRows("source", "3:30");
+    }
+
+    @Test
+    void retryCompletesTheDeletesOfUnchangedRowsUnlessTheyDependOnItsTime() throws SQLException {
+        String move = COPY + "DELETE FROM source WHERE id = 1;";
+        first.execute("INSERT INTO source VALUES (1, 10), (2, 20)");
+        first.execute(move);
+
+        first.assertFails("0A000", move + "DELETE FROM source WHERE n < extract(epoch FROM now())");
+        first.execute(move + "DELETE FROM source");
+
+        assertRows("source", "");
+        assertRows("target", "1:1 2:2");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"DELETE FROM source", "TRUNCATE source"})
     void retryRemovesNoRowThatItsSkippedUpdateHasNotRead(String removal) throws SQLException {
         first.execute("INSERT INTO target VALUES (3, 0), (4, 0); INSERT INTO source VALUES (3, 10)");
