@@ -31,11 +31,8 @@ final class CommitOrder {
     private final List<Segment> segments = new ArrayList<>();
     private final Set<Long> readTableIds = new HashSet<>();
 
-    /** By table ID, the first cut at which a write scanned it. */
+    /** By table ID, the first cut at which a write or a query scanned it. The client may have copied a query's rows. */
     private final Map<Long, Cut> copyCuts = new HashMap<>();
-
-    /** By table ID, the last cut at which a query read it. The client may have copied those rows. */
-    private final Map<Long, Cut> queryCuts = new HashMap<>();
 
     /** By table ID, the columns whose values a query or a write has used. */
     private final SetMultimap<Long, Integer> usedColumnIds = HashMultimap.create();
@@ -46,11 +43,6 @@ final class CommitOrder {
     CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard) {
         this.guard = guard;
         this.schemaChanges = schemaChanges;
-    }
-
-    void recordQuery(PlanNode.Scan scan, Cut cut) {
-        recordScan(scan);
-        queryCuts.put(scan.table().id(), cut);
     }
 
     void recordCopy(PlanNode.Scan scan, Cut cut) {
@@ -79,7 +71,6 @@ final class CommitOrder {
         segments.clear();
         readTableIds.clear();
         copyCuts.clear();
-        queryCuts.clear();
         usedColumnIds.clear();
     }
 
@@ -157,7 +148,6 @@ final class CommitOrder {
     /** Removes and returns the cuts of the tables that were read, and that the next {@code stepCount} steps drop or truncate. */
     private Map<Long, Cut> takeEmptiedTableCuts(int stepCount) {
         Map<Long, Cut> readCuts = findReadCuts(tableId -> schemaChanges.emptiesTable(stepCount, tableId));
-        queryCuts.keySet().removeAll(readCuts.keySet());
         copyCuts.keySet().removeAll(readCuts.keySet());
         return readCuts;
     }
@@ -168,8 +158,7 @@ final class CommitOrder {
     }
 
     private Map<Long, Cut> findReadCuts(LongPredicate isSelected) {
-        Map<Long, Cut> readCuts = new TreeMap<>(queryCuts);
-        copyCuts.forEach((tableId, cut) -> readCuts.merge(tableId, cut, CommitOrder::selectEarlierCut));
+        Map<Long, Cut> readCuts = new TreeMap<>(copyCuts);
         readCuts.keySet().removeIf(tableId -> !isSelected.test(tableId));
         return readCuts;
     }

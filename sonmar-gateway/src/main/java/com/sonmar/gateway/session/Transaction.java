@@ -186,7 +186,7 @@ final class Transaction {
                         table.name());
             }
             if (cut != null && isInBlock()) {
-                commitOrder.recordQuery(scan, cut);
+                commitOrder.recordCopy(scan, cut);
             }
         }
     }

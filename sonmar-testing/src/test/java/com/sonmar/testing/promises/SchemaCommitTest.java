@@ -73,6 +73,17 @@ class SchemaCommitTest extends TwoSessionFixture {
         assertRows("source", "1:10:0 2:20:0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE source", "DROP TABLE source", "ALTER TABLE source DROP n"})
+    void laterQueryHidesNoWrite(String removal) throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute("BEGIN; SELECT id, n FROM source");
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        first.execute("SELECT id FROM source WHERE id = 1; INSERT INTO target VALUES (1, 10);" + removal);
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10 2:20");
+    }
+
     @Test
     void dropsAnUnusedColumnBesideAConcurrentWrite() throws SQLException {
         first.execute("ALTER TABLE source ADD unused bigint; INSERT INTO source VALUES (1, 10)");
