@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
@@ -35,6 +36,7 @@ class ConsoleTest {
     private static final String ONE_ROW = formatReply("\"n\"", "\"integer\"", "[7]", "fresh");
 
     private final List<String> statements = new CopyOnWriteArrayList<>();
+    private final Map<String, String> keysByStatement = new ConcurrentHashMap<>();
     private final CompletableFuture<String> delayedReply = new CompletableFuture<>();
 
     /** Returns a statement's reply, or null to end the connection in the middle of one. */
@@ -78,6 +80,18 @@ class ConsoleTest {
 
         browser.runStatement("lost");
         browser.waitForText("#answer", "The outcome is unknown");
+    }
+
+    @Test
+    void givesEachWriteItsOwnIdempotencyKey() {
+        List<String> writes = List.of("INSERT INTO t VALUES (1)", "/* a */ update t SET n = n + 1");
+        for (String sql : List.of(writes.get(0), "/* insert */ DROP TABLE t", writes.get(1))) {
+            replies = _ -> formatReply("\"n\"", "\"text\"", "[\"" + sql + "\"]", "fresh");
+            browser.runStatement(sql);
+            browser.waitForText("#answer", sql, "1 row");
+        }
+        assertThat(keysByStatement).containsOnlyKeys(writes);
+        assertThat(keysByStatement.values()).doesNotHaveDuplicates();
     }
 
     @Test
@@ -178,6 +192,9 @@ class ConsoleTest {
                     .get("sql")
                     .asText();
             statements.add(sql);
+            if (exchange.getRequestHeaders().getFirst("Idempotency-Key") instanceof String key) {
+                keysByStatement.put(sql, key);
+            }
             if (replies.apply(sql) instanceof String reply) {
                 sendReply(exchange, "application/json", reply.getBytes(StandardCharsets.UTF_8));
             } else {
