@@ -30,7 +30,7 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
      * @param followsTruncate whether the write's session or transaction truncates its table first
      * @param precedingDigest of the statements that the key {@linkplain KeyCoverage covers} and that precede its write, or null
      * @param deleteDigest see {@link WriteOptions.Statement#deleteDigest}
-     * @param catalogVersion the version with which an SQL statement was planned; null before format version 4
+     * @param catalogVersion see {@link WriteOptions#catalogVersion}; null before format version 4
      */
     record Attempt(
             int formatVersion,

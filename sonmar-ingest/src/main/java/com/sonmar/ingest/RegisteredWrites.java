@@ -50,14 +50,7 @@ record RegisteredWrites(
                 precedingDigest,
                 statement == null ? null : Objects.toString(statement.deleteDigest(), null));
         return new RegisteredWrite(
-                context,
-                table,
-                request,
-                source,
-                earlier,
-                precedingChanges,
-                statement == null ? null : statement.catalogVersion(),
-                outcome);
+                context, table, request, source, earlier, precedingChanges, options.catalogVersion(), outcome);
     }
 
     private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {

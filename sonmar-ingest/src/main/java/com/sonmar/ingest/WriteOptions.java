@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey scoped to the table; its reuse for another write is SQLSTATE 22023
  * @param userName whose limits apply to the statement's scans; null if none do
  * @param statement null for rows that do not come from SQL, and for an INSERT or COPY without an idempotency key
+ * @param catalogVersion the version that gave the write's names their meaning; null if uncommitted DDL has contributed to it
  */
 public record WriteOptions(
         String timeZone,
         @Nullable String idempotencyKey,
         @Nullable String userName,
-        @Nullable Statement statement) {
+        @Nullable Statement statement,
+        @Nullable Long catalogVersion) {
     /**
      * The SQL statement of a write that a retry must recognize.
      *
@@ -24,7 +26,6 @@ public record WriteOptions(
      * @param version2Text the text whose digest identifies the statement in registrations of format versions 1 and 2
      * @param truncation whether the session has truncated the table before the statement
      * @param deleteDigest the digest of the session's last DELETE from the table since its last write with a key, or null
-     * @param catalogVersion the version with which the statement was planned
      * @param hasEarlierLayout whether it is a retry that was planned for columns that its target no longer has
      */
     public record Statement(
@@ -32,7 +33,6 @@ public record WriteOptions(
             Supplier<String> version2Text,
             Truncation truncation,
             @Nullable HashCode deleteDigest,
-            long catalogVersion,
             boolean hasEarlierLayout) {}
 
     public enum Truncation {
@@ -44,7 +44,7 @@ public record WriteOptions(
     }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey, @Nullable String userName) {
-        this(timeZone, idempotencyKey, userName, null);
+        this(timeZone, idempotencyKey, userName, null, null);
     }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {

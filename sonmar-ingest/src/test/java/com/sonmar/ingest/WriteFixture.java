@@ -70,8 +70,8 @@ abstract class WriteFixture {
                         () -> text,
                         WriteOptions.Truncation.NONE,
                         null,
-                        0,
-                        false));
+                        false),
+                null);
     }
 
     static Expression createConstant(long value) {

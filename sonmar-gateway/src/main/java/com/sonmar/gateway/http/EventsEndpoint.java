@@ -6,13 +6,16 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.security.User;
+import com.sonmar.gateway.session.FirstAttempt;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.metadata.Catalog;
 import com.sun.net.httpserver.Headers;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/tables/{table}/events}. */
 record EventsEndpoint(SessionServices services) {
@@ -28,10 +31,14 @@ record EventsEndpoint(SessionServices services) {
                     "the request has neither Content-Length nor Transfer-Encoding");
         }
         InputFormat format = getFormat(headers);
-        WriteOptions options = new WriteOptions("UTC", headers.getFirst("Idempotency-Key"));
+        String key = headers.getFirst("Idempotency-Key");
         try {
+            Catalog catalog = readCatalog();
+            WriteOptions options = new WriteOptions("UTC", key, null, null, catalog.getVersion());
             long rowCount = services.writeService()
-                    .execute(new WriteCommand.Load(findWritableTable(user, tableName), format, body), options);
+                    .execute(
+                            new WriteCommand.Load(findWritableTable(user, catalog, tableName, key), format, body),
+                            options);
             services.metrics().recordWrite(startNanos, rowCount);
             return rowCount;
         } catch (SonmarException e) {
@@ -44,12 +51,20 @@ record EventsEndpoint(SessionServices services) {
         }
     }
 
-    private TableDefinition findWritableTable(User user, String name) {
+    private Catalog readCatalog() {
         try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-            TableDefinition table = cut.getCatalog().getTable(name).definition();
-            services.getPermissions(user).checkPrivilege(table, Privilege.WRITE);
-            return table;
+            return cut.getCatalog();
         }
+    }
+
+    /** The names in a retry denote the columns that they denoted in the first attempt of {@code key}. */
+    private TableDefinition findWritableTable(User user, Catalog catalog, String name, @Nullable String key) {
+        TableDefinition table = catalog.getTable(name).definition();
+        services.getPermissions(user).checkPrivilege(table, Privilege.WRITE);
+        return FirstAttempt.findAttempt(services, catalog, table, key)
+                .filter(FirstAttempt::hasChangedColumnNames)
+                .map(FirstAttempt::target)
+                .orElse(table);
     }
 
     private static InputFormat getFormat(Headers headers) {

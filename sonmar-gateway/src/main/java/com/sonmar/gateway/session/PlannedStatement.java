@@ -28,6 +28,7 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -158,18 +159,15 @@ final class PlannedStatement implements SessionStatement {
                 });
     }
 
-    /** The retry of an INSERT ... SELECT reads its first attempt's cut, so it needs the plan for the columns that its sources had there. */
     private BoundStatement planWrite(PinnedCut cut) {
-        BoundStatement bound = planStatement(cut);
-        if (!(bound instanceof BoundStatement.Insert insert)
-                || !Plans.containsNode(insert.source(), PlanNode.Scan.class::isInstance)) {
-            return bound;
-        }
-        Catalog catalog = createContext(cut).catalog();
+        return planRetry(createContext(cut).catalog()).orElseGet(() -> planStatement(cut));
+    }
+
+    /** The plan is not cached, since it holds only for the current idempotency key. */
+    private Optional<BoundStatement> planRetry(Catalog catalog) {
         return new RetryPlanner(session)
                 .planRetry(statement, catalog, this::planWithCatalog)
-                .filter(first -> RetryPlanner.hasAlteredSource((BoundStatement.Insert) first, catalog))
-                .orElse(bound);
+                .map(this::checkPrivileges);
     }
 
     private boolean isRead() {
@@ -267,10 +265,7 @@ final class PlannedStatement implements SessionStatement {
             try {
                 cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
             } catch (SqlException e) {
-                // Not cached, since it holds only for the current idempotency key.
-                return checkPrivileges(new RetryPlanner(session)
-                        .planRetry(statement, catalog, this::planWithCatalog)
-                        .orElseThrow(() -> new PositionedException(e, e.getPosition(sql))));
+                return planRetry(catalog).orElseThrow(() -> new PositionedException(e, e.getPosition(sql)));
             }
         }
         return checkPrivileges(cachedPlan.bound());

@@ -1,12 +1,9 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.syntax.FromItem.TableReference;
@@ -16,7 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Plans a retry that the current catalog rejects, as after RENAME COLUMN, with the catalog of its idempotency key's first attempt. */
+/**
+ * Plans a retry with the catalog of its idempotency key's first attempt. The target keeps its current columns if the statement means
+ * the same with them, because only then can it be evaluated at a fresh cut, and beside the table's other writes.
+ */
 record RetryPlanner(GatewaySession session) {
     /** Returns nothing unless the session's key is registered for the target of {@code statement}, and {@code planner} succeeds. */
     Optional<BoundStatement> planRetry(
@@ -32,22 +32,11 @@ record RetryPlanner(GatewaySession session) {
         if (key == null || target == null) {
             return Optional.empty();
         }
-        try {
-            return current.findTable(target.name())
-                    .flatMap(table -> findFirstCatalog(table.definition(), key))
-                    .map(planner);
-        } catch (SqlException _) {
-            return Optional.empty();
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
-                throw e;
-            }
-            return Optional.empty();
-        }
-    }
-
-    static boolean hasAlteredSource(BoundStatement.Insert insert, Catalog current) {
-        return Plans.listScannedTables(insert.source()).stream().anyMatch(source -> isAltered(source, current));
+        return current.findTable(target.name())
+                .flatMap(table -> FirstAttempt.findAttempt(session.getServices(), current, table.definition(), key))
+                .filter(first ->
+                        first.target().name().equals(first.currentTarget().name()))
+                .flatMap(first -> planWithFirstCatalog(statement, first, planner));
     }
 
     /** Returns whether {@code current} lacks the table of {@code planned}, or has it in another layout. */
@@ -57,23 +46,48 @@ record RetryPlanner(GatewaySession session) {
                 .isEmpty();
     }
 
-    /** The target keeps its current {@code truncateVersion}, which decides whether the retry stores its rows again. */
-    private Optional<Catalog> findFirstCatalog(TableDefinition target, String key) {
-        SessionServices services = session.getServices();
-        return services.writeService()
-                .findPlannedCatalogVersion(target, key)
-                .map(services.catalogStore()::getVersion)
-                .flatMap(first -> first.findTable(target.id())
-                        .map(entry -> replaceTruncateVersion(first, entry, target.truncateVersion())));
+    private static Optional<BoundStatement> planWithFirstCatalog(
+            DataStatement statement, FirstAttempt first, Function<Catalog, BoundStatement> planner) {
+        Optional<BoundStatement> original = tryPlan(planner, first.createCatalog(first.target()));
+        if (original.isEmpty()
+                || first.target().equals(first.currentTarget())
+                || needsFirstColumns(statement, original.get(), first)) {
+            return original;
+        }
+        return tryPlan(planner, first.createCatalog(first.currentTarget())).or(() -> original);
     }
 
-    private static Catalog replaceTruncateVersion(Catalog catalog, TableEntry entry, long truncateVersion) {
-        TableEntry replaced = new TableEntry(
-                entry.definition().withTruncateVersion(truncateVersion),
-                entry.startPositions(),
-                entry.archive(),
-                entry.tieringPaused());
-        return catalog.withEdits(
-                catalog.getVersion(), catalog.getContentVersion(), List.of(CatalogEdit.forTable(replaced)));
+    /** A column that is only dropped or renamed is no reason: a statement that names it cannot be planned with the current ones. */
+    private static boolean needsFirstColumns(DataStatement statement, BoundStatement original, FirstAttempt first) {
+        List<Column> columns = first.target().columns();
+        List<Column> currentColumns = first.currentTarget().columns();
+        boolean hasReusedName = columns.stream()
+                .anyMatch(column -> currentColumns.stream()
+                        .anyMatch(other -> other.name().equals(column.name()) && other.id() != column.id()));
+        return hasReusedName
+                || switch (statement.syntax()) {
+                    case StatementNode.CopyFromNode copy -> copy.columns().isEmpty() && !columns.equals(currentColumns);
+                    case StatementNode.InsertNode insert ->
+                        (insert.columns().isEmpty() && !retainsColumns(columns, currentColumns))
+                                || Plans.listScannedTables(((BoundStatement.Insert) original).source())
+                                        .contains(first.target());
+                    default -> false;
+                };
+    }
+
+    private static boolean retainsColumns(List<Column> columns, List<Column> currentColumns) {
+        return currentColumns.stream()
+                .limit(columns.size())
+                .map(Column::id)
+                .toList()
+                .equals(columns.stream().map(Column::id).toList());
+    }
+
+    private static Optional<BoundStatement> tryPlan(Function<Catalog, BoundStatement> planner, Catalog catalog) {
+        try {
+            return Optional.of(planner.apply(catalog));
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
     }
 }

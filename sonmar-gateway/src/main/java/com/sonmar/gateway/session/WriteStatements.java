@@ -26,14 +26,17 @@ record WriteStatements(GatewaySession session) {
     String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
         String key = takeIdempotencyKey();
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
+        Transaction transaction = session.getTransaction();
         WriteOptions options = new WriteOptions(
                 session.getTimeZone(),
                 key,
                 session.getUser().name(),
                 key != null || bound instanceof BoundStatement.Update || bound instanceof BoundStatement.Delete
                         ? describeStatement(statement, bound, values)
-                        : null);
-        Transaction transaction = session.getTransaction();
+                        : null,
+                key == null || transaction.getSchemaChanges().getStepCount() > 0
+                        ? null
+                        : session.getCuts().getSharedCut().getCatalog().getVersion());
         return switch (bound) {
             case BoundStatement.Insert insert ->
                 transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
@@ -103,7 +106,6 @@ record WriteStatements(GatewaySession session) {
                 () -> statement.syntax() + " " + values,
                 hasPendingTruncate ? Truncation.PENDING : committedTruncation,
                 transaction.findDeleteDigest(table.id()),
-                session.getCuts().getSharedCut().getCatalog().getVersion(),
                 RetryPlanner.isAltered(
                         table,
                         transaction

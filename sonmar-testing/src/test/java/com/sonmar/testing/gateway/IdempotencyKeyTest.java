@@ -327,6 +327,23 @@ class IdempotencyKeyTest {
                 .isEqualTo("{\"rows\":1}");
     }
 
+    @Test
+    void retriedUploadNamesTheColumnsOfItsFirstAttempt() throws Exception {
+        client.execute("CREATE TABLE renamed_uploads (id integer, a integer, b integer)");
+        for (String change : List.of("RENAME a TO c", "DROP b", "ADD a integer")) {
+            assertThat(cluster.sendPost(
+                                    TestCluster.FIRST_GATEWAY,
+                                    "/v1/tables/renamed_uploads/events",
+                                    "{\"id\": 1, \"a\": 2, \"b\": 3}",
+                                    "Idempotency-Key",
+                                    "key")
+                            .body())
+                    .isEqualTo("{\"rows\":1}");
+            client.execute("ALTER TABLE renamed_uploads " + change);
+        }
+        assertThat(client.queryRows("SELECT id, c FROM renamed_uploads")).containsExactly(List.of("1", "2"));
+    }
+
     private static String postQuery(String sql) throws Exception {
         return cluster.sendPost(
                         TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"" + sql + "\"}", "Idempotency-Key", "key")

@@ -2,12 +2,14 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Retries of statements that name columns which have changed since their first attempt. */
@@ -37,12 +39,7 @@ class AlteredRetryTest extends TwoSessionFixture {
     @Test
     void copyAndParametersKeepTheirColumns() throws Exception {
         for (int attempt = 0; attempt < 2; attempt++) {
-            first.execute(SET_KEY);
-            assertThat(first.connection()
-                            .unwrap(PGConnection.class)
-                            .getCopyAPI()
-                            .copyIn("COPY target (id, n) FROM STDIN", new StringReader("1\t10\n")))
-                    .isOne();
+            assertThat(copyRow("COPY target (id, n) FROM STDIN")).isOne();
             first.execute("SET sonmar.idempotency_key = 'insert'");
             try (PreparedStatement insert =
                     first.connection().prepareStatement("INSERT INTO target (id, n) VALUES (2, ?)")) {
@@ -70,18 +67,75 @@ class AlteredRetryTest extends TwoSessionFixture {
 
     @Test
     void retryCompletesACopyAfterItsSourceIsAltered() throws SQLException {
-        first.execute(
-                "INSERT INTO source VALUES (1, 10); CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
+        first.execute("INSERT INTO source VALUES (1, 10)");
         String copy = SET_KEY + "INSERT INTO target SELECT * FROM source";
-        // The copy is registered, and the commit fails between the other writes and its append.
-        first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + copy);
-        second.execute("DROP TABLE second_copy");
-        first.assertFails("40003", "COMMIT");
+        interruptBeforeAppend(copy);
         assertRows("target", "");
         second.execute("ALTER TABLE source DROP n");
 
         first.execute(copy);
 
         assertRows("target", "1:10");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO target (id, n) VALUES (1, 10)   | ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint | 1:10:null
+            INSERT INTO target VALUES (1, 10)           | ALTER TABLE target DROP n; ALTER TABLE target ADD m bigint        | 1:null
+            INSERT INTO target SELECT id, n FROM source | ALTER TABLE source RENAME n TO x; ALTER TABLE source RENAME m TO n | 1:10
+            """)
+    void retryFillsTheColumnsOfItsFirstAttempt(String write, String change, String expectedRows) throws SQLException {
+        first.execute("ALTER TABLE source ADD m bigint; INSERT INTO source VALUES (1, 10, 20)");
+        interruptBeforeAppend(SET_KEY + write);
+        second.execute(change);
+
+        first.execute(SET_KEY + write);
+
+        assertRows("target", expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD m bigint", "DROP n"})
+    void copyWithoutAColumnListKeepsItsColumns(String change) throws Exception {
+        assertThat(copyRow("COPY target FROM STDIN")).isOne();
+        second.execute("ALTER TABLE target " + change);
+
+        assertThat(copyRow("COPY target FROM STDIN")).isOne();
+
+        assertRows("(SELECT count(*) FROM target) counts", "1");
+    }
+
+    @Test
+    void retryKeepsTheMeaningThatItsTransactionsDdlGaveItsNames() throws SQLException {
+        String write = SET_KEY + "INSERT INTO target (id, n) VALUES (1, 10)";
+        interruptBeforeAppend("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint;" + write);
+
+        first.execute(write);
+
+        assertRows("target", "1:null:10");
+    }
+
+    @Test
+    void reloadIsRetriedAfterAColumnIsAdded() throws SQLException {
+        String reload = "DELETE FROM target;" + SET_KEY + "INSERT INTO target VALUES (1, 10)";
+        first.execute(reload);
+        second.execute("ALTER TABLE target ADD m bigint");
+
+        first.execute(reload);
+
+        assertRows("target", "1:10:null");
+    }
+
+    private long copyRow(String copy) throws SQLException, IOException {
+        first.execute(SET_KEY);
+        return first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader("1\t10\n"));
+    }
+
+    /** Registers the key of {@code write}, and fails its commit between two other writes. */
+    private void interruptBeforeAppend(String write) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
+        first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + write);
+        second.execute("DROP TABLE second_copy");
+        first.assertFails("40003", "COMMIT");
     }
 }
