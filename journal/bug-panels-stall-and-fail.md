@@ -17,10 +17,13 @@ This is open. The lead was that `CpuThrottle` charges elapsed time. By its code,
 many checks on a saturated gateway can be affected. A virtual thread has no CPU clock, and [the same change for scans](views.md) made the p99 worse. Nothing was changed, and the
 workload was not run again, because it needs an idle machine.
 
+The likelier cause, by the code: `products` changes five times a second and is too large for a worker's copy, so nearly every join scans its 100,000 rows, on the
+few threads that scans have beside refreshes and analysts. `RefreshCostTest.changeOfADimensionReadsOnlyItsChangedRows` shows that scan and is expected to fail; it
+does not show the timeouts. Removing the scan needs [a copy of the dimension that follows its changes](varied-panels.md).
+
 ## Some panels fail while the object store is down
 
-This is open, and no fix was tried; [outages](outages.md) has the causes. A store could adopt a new column only after it has loaded that column's files, but the first panel with
-the column would then wait for the whole table.
+Two triggers are [fixed](bug-panels-fail-in-store-outage.md), and one is open.
 
 ## Recovery at a small load
 

@@ -70,6 +70,17 @@ class RefreshCostTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "a joined table is read whole after each change", withExceptions = AssertionError.class)
+    void changeOfADimensionReadsOnlyItsChangedRows() throws SQLException {
+        createTables(false);
+        String plan = refreshPanels(List.of(
+                        "SELECT segment, count(*) FROM facts JOIN customers USING (customer) WHERE %s GROUP BY 1"))
+                .getFirst();
+
+        assertThat(sumMatches("(\\d+) rows read", plan)).as(plan).isLessThan(10_000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void distinctValuesStayWithTheirView(boolean isKeyed) throws SQLException {
