@@ -21,6 +21,8 @@ import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -385,7 +387,9 @@ class LogScenarioTest {
         assertThat(requests).as("retransmissions before the trim").isEmpty();
         scheduler.runFor(Duration.ofSeconds(30));
 
-        PeerProtocol.Replicate request = requests.getFirst();
+        // The network may reorder the requests in flight.
+        PeerProtocol.Replicate request =
+                Collections.min(requests, Comparator.comparingLong(PeerProtocol.Replicate::firstPosition));
         assertThat(EntryCodec.decodeHeader(request.entries().getFirst()).rowCount())
                 .isZero()
                 .isEqualTo(request.firstPosition());
