@@ -3,13 +3,11 @@ package com.sonmar.logserver;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.ThreadEventLoop;
 import com.sonmar.logserver.wal.FileDisk;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
-import com.sonmar.metadata.Subscription;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.NodeAddress;
@@ -20,7 +18,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** The log role: runs a {@link LogServer} on real threads, files and connections. A cluster needs at least three. */
 public final class LogNode implements RoleService {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogNode.class);
-    private static final int WRITE_THREAD_COUNT = 2;
+    private static final int WRITE_THREAD_COUNT = 3;
     private static final int READ_THREAD_COUNT = 4;
 
     private final ThreadEventLoop loop = new ThreadEventLoop("log-server", this::stopAfterFailure);
@@ -77,11 +74,6 @@ public final class LogNode implements RoleService {
 
     public static Path getWalDirectory(NodeContext context) {
         return context.dataDirectory().resolve("wal");
-    }
-
-    /** See {@link LogServer#followRecords}. */
-    public Subscription followRecords(Consumer<ShardRecord> listener) {
-        return server.followRecords(listener);
     }
 
     private static ExecutorService createExecutor(String threadName, int threadCount) {

@@ -12,6 +12,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.replication.PeerMonitor;
 import com.sonmar.logserver.replication.PeerProtocol;
+import com.sonmar.logserver.replication.RecordCopies;
 import com.sonmar.logserver.replication.RelayedEpochStore;
 import com.sonmar.logserver.replication.ReplicationContext;
 import com.sonmar.logserver.replication.ReplicationOptions;
@@ -19,11 +20,11 @@ import com.sonmar.logserver.replication.Shard;
 import com.sonmar.logserver.replication.ShardReader;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.wal.DiskIdentity;
+import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
-import com.sonmar.metadata.Subscription;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcMethod;
 import io.micrometer.core.instrument.Gauge;
@@ -38,7 +39,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -68,7 +68,6 @@ public final class LogServer {
     private volatile long walBytes;
     private volatile long ledShardCount;
     private volatile double idempotencyUsage;
-    private volatile Consumer<ShardRecord> recordListener = _ -> {};
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. No shard opens below its position in {@code minPositions}. */
@@ -105,6 +104,7 @@ public final class LogServer {
                 new ShardDirectory(loop, epochStore, shardCount),
                 wal,
                 store,
+                new RecordCopies(loop, environment.writeExecutor(), new ShardRecordFiles(environment.disk())),
                 peers,
                 options,
                 minPositions,
@@ -170,13 +170,6 @@ public final class LogServer {
     /** Returns false while this node's disk refuses appends. It is thread-safe. */
     public boolean isWritable() {
         return isWritable;
-    }
-
-    /** Calls the one {@code listener}, on the loop, with each shard's current record and then with newer ones. It is thread-safe. */
-    public Subscription followRecords(Consumer<ShardRecord> listener) {
-        recordListener = listener;
-        context.loop().execute(() -> shards.values().forEach(shard -> recordListener.accept(shard.getRecord())));
-        return () -> recordListener = _ -> {};
     }
 
     /** Makes the other nodes place this node's shards elsewhere. It is thread-safe. */
@@ -247,7 +240,6 @@ public final class LogServer {
         } else {
             shard.applyRecord(record);
         }
-        recordListener.accept(record);
     }
 
     private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {
@@ -262,7 +254,7 @@ public final class LogServer {
                 .toList();
         List<PeerProtocol.ShardStatus> shardStatuses = IntStream.range(0, shardCount)
                 .mapToObj(shards::get)
-                .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0) : shard.getStatus())
+                .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0, 0) : shard.getStatus())
                 .toList();
         return new PeerProtocol.NodeStatus(
                 context.self(),

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
 /**
  * All that a {@link LogServer} uses of the world outside, so that a simulation can replace it.
  *
- * @param writeExecutor runs blocking disk writes, two at a time
+ * @param writeExecutor runs blocking disk writes, three at a time
  * @param readExecutor runs blocking disk reads and encodes key blocks
  * @param memberAddresses returns the registered log nodes, without blocking
  */

@@ -60,8 +60,9 @@ public final class PeerProtocol {
      * A node's state of one shard.
      *
      * @param completeEpoch the open epoch that it knows, if it has fsynced all sealed entries; otherwise 0
+     * @param copiedEpoch the epoch of its durable copy of the record
      */
-    public record ShardStatus(int recordVersion, long completeEpoch) {}
+    public record ShardStatus(int recordVersion, long completeEpoch, long copiedEpoch) {}
 
     /** With no entries, it only exchanges the ends of the leader and the follower. */
     public record Replicate(
@@ -70,8 +71,12 @@ public final class PeerProtocol {
     /** An {@code acceptedEnd} before the request's end means that its entries would have left a gap. */
     public record ReplicateReply(long acceptedEnd, long durableEnd) {}
 
-    /** Shows a node the claim in {@code record}, and has it copy the claimed epoch up to {@code targetEnd}. */
-    public record Fence(ShardRecord record, long targetEnd) {}
+    /**
+     * Shows a node the claim in {@code record}, and has it copy the claimed epoch up to {@code targetEnd}.
+     *
+     * @param addedNodes the participants that are not holders of {@code record}
+     */
+    public record Fence(ShardRecord record, long targetEnd, List<Replica> addedNodes) {}
 
     /**
      * A fenced node's copy of the claimed epoch.
@@ -82,6 +87,7 @@ public final class PeerProtocol {
      * @param hasLostEntries it is an original follower, and its entry at {@code acceptedEnd} has turned out corrupt
      * @param leaderDurableEnd the highest end that the leader has reported to this follower as fsynced on its own disk
      * @param committedEnd the final committed end, if this is the original leader
+     * @param recordedNames the holders and added nodes in its durable copy of the claim
      */
     public record FenceReply(
             Replica replica,
@@ -90,7 +96,8 @@ public final class PeerProtocol {
             long missingEntryCount,
             boolean hasLostEntries,
             long leaderDurableEnd,
-            @Nullable Long committedEnd) {}
+            @Nullable Long committedEnd,
+            List<String> recordedNames) {}
 
     public record Fetch(LogKind kind, int shard, long epoch, long fromPosition, long endPosition) {}
 

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Wait for a {@link SealQuorum}. The highest accepted end among the old replicas is the end to seal at.
  *   <li>Name that end in the next requests, so that nodes copy up to it, until two of them have fsynced it. If no
  *       second node can write, one is enough for an end that is known to be on another disk, whose node may be down.
+ *   <li>Leave out each node that is no holder yet, unless the holders' {@link RecordCopies} name it within a failure timeout.
  *   <li>Replace the claim with the sealed end and the next epoch, by compare-and-set.
  * </ol>
  *
@@ -34,6 +35,7 @@ final class Recovery {
     private final Map<String, PeerProtocol.FenceReply> replies = new TreeMap<>();
     private final Set<String> pendingNodes = new HashSet<>();
     private final Set<String> contactedNodes = new HashSet<>();
+    private final long startNanos;
     private long targetEnd;
     private boolean isProposing;
     private boolean isStopped;
@@ -42,6 +44,7 @@ final class Recovery {
     Recovery(ReplicationContext context, ShardRecord claimedRecord) {
         this.context = context;
         record = claimedRecord;
+        startNanos = context.loop().getNanos();
     }
 
     void poll() {
@@ -73,7 +76,10 @@ final class Recovery {
     }
 
     private void sendFence(Replica node) {
-        var request = new PeerProtocol.Fence(record, targetEnd);
+        List<Replica> addedNodes = listParticipants().stream()
+                .filter(participant -> !record.hasHolder(participant.name()))
+                .toList();
+        var request = new PeerProtocol.Fence(record, targetEnd, addedNodes);
         Duration timeout = context.options().failureTimeout();
         context.loop()
                 .handleResult(
@@ -100,6 +106,9 @@ final class Recovery {
         List<String> participantNames =
                 listParticipants().stream().map(Replica::name).toList();
         replies.keySet().retainAll(participantNames);
+        if (context.loop().hasElapsed(startNanos, context.options().failureTimeout())) {
+            listUnrecordedNames().forEach(replies::remove);
+        }
         List<Replica> responders =
                 replies.values().stream().map(PeerProtocol.FenceReply::replica).toList();
         List<Replica> corruptReplicas = replies.values().stream()
@@ -127,7 +136,8 @@ final class Recovery {
             hasReportedLoss = true;
             return;
         }
-        if (!contactedNodes.containsAll(participantNames)) {
+        if (!contactedNodes.containsAll(participantNames)
+                || !listUnrecordedNames().isEmpty()) {
             return;
         }
         List<Replica> holders = listHolders(targetEnd);
@@ -137,6 +147,20 @@ final class Recovery {
                 && responders.stream().filter(context.peers()::mayBeWritable).allMatch(holders::contains)) {
             findReplicatedEnd().ifPresent(this::proposeSeal);
         }
+    }
+
+    /** Returns the responders of which a restore might not learn. */
+    private List<String> listUnrecordedNames() {
+        return replies.keySet().stream()
+                .filter(name -> !record.hasHolder(name) && countCopies(name) < RecordCopies.getQuorumSize(record))
+                .toList();
+    }
+
+    private long countCopies(String addedName) {
+        return replies.values().stream()
+                .filter(reply -> record.hasHolder(reply.replica().name())
+                        && reply.recordedNames().contains(addedName))
+                .count();
     }
 
     private List<Replica> listHolders(long endPosition) {

@@ -23,6 +23,7 @@ public record ReplicationContext(
         ShardDirectory directory,
         WriteAheadLog wal,
         EntryStore store,
+        RecordCopies recordCopies,
         PeerMonitor peers,
         ReplicationOptions options,
         List<Long> minPositions,

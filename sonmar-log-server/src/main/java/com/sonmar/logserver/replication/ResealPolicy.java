@@ -112,8 +112,8 @@ final class ResealPolicy {
             return Reason.ENTRY_LOST;
         }
         List<Replica> replicas = record.epoch().replicas();
-        if (replicas.size()
-                < Math.min(Placement.REPLICA_COUNT, peers.getLiveReplicas().size())) {
+        List<Replica> eligibleNodes = listEligibleNodes(record);
+        if (replicas.size() < Math.min(Placement.REPLICA_COUNT, eligibleNodes.size())) {
             return Reason.TOO_FEW_REPLICAS;
         }
         boolean isWritable = peers.mayBeWritable(context.self());
@@ -123,13 +123,15 @@ final class ResealPolicy {
         if (isWritable && !isSlow && !isSettled && peers.isSpreadOverZones(record)) {
             return null;
         }
-        List<Replica> nextReplicas = predictNextReplicas(record);
+        List<Replica> nextReplicas = predictNextReplicas(record, eligibleNodes);
+        boolean canWriteTwoCopies =
+                eligibleNodes.stream().filter(peers::mayBeWritable).count() >= 2;
         // A seal needs two writable disks and stops reads until it ends, so first learn whether the others have failed
         // too.
-        if (unwritableTicks >= failureTicks && peers.mayBeWritable(nextReplicas.getFirst()) && canWriteTwoCopies()) {
+        if (unwritableTicks >= failureTicks && peers.mayBeWritable(nextReplicas.getFirst()) && canWriteTwoCopies) {
             return Reason.DISK_FULL;
         }
-        if (isSlow && !peers.isSlow(nextReplicas.getFirst()) && canWriteTwoCopies()) {
+        if (isSlow && !peers.isSlow(nextReplicas.getFirst()) && canWriteTwoCopies) {
             return Reason.DISK_SLOW;
         }
         boolean isUnchanged = nextReplicas.getFirst().equals(context.self()) && nextReplicas.containsAll(replicas);
@@ -137,20 +139,26 @@ final class ResealPolicy {
         boolean isReplicated = replicas.stream()
                 .filter(peers::mayBeWritable)
                 .allMatch(replica -> peers.hasSealedEntries(replica, record));
-        if (isReplicated
-                && Placement.countZones(nextReplicas) > Placement.countZones(replicas)
-                && canWriteTwoCopies()) {
+        if (isReplicated && Placement.countZones(nextReplicas) > Placement.countZones(replicas) && canWriteTwoCopies) {
             return Reason.TOO_FEW_ZONES;
         }
-        return isSettled && isReplicated && !isUnchanged && canWriteTwoCopies() ? Reason.REBALANCE : null;
+        return isSettled && isReplicated && !isUnchanged && canWriteTwoCopies ? Reason.REBALANCE : null;
     }
 
-    private boolean canWriteTwoCopies() {
-        return peers.getLiveReplicas().stream().filter(peers::mayBeWritable).count() >= 2;
+    /** Returns the live nodes that a seal can use. It adds none to the holders while too few of them can store the record. */
+    private List<Replica> listEligibleNodes(ShardRecord record) {
+        long copyCount = peers.getLiveStatuses().stream()
+                .filter(status -> record.hasHolder(status.replica().name())
+                        && status.shards().get(record.shard()).copiedEpoch()
+                                == record.epoch().number())
+                .count();
+        return peers.getLiveReplicas().stream()
+                .filter(node -> copyCount >= RecordCopies.getQuorumSize(record) || record.hasHolder(node.name()))
+                .toList();
     }
 
-    private List<Replica> predictNextReplicas(ShardRecord record) {
-        List<Placement.Candidate> candidates = peers.getLiveReplicas().stream()
+    private List<Replica> predictNextReplicas(ShardRecord record, List<Replica> eligibleNodes) {
+        List<Placement.Candidate> candidates = eligibleNodes.stream()
                 .map(replica -> new Placement.Candidate(
                         replica,
                         peers.mayBeWritable(replica),

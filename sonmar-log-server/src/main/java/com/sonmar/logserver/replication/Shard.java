@@ -83,6 +83,7 @@ public final class Shard {
             stop();
         }
         context.store().applyRecord(record, context.self().name());
+        context.recordCopies().storeRecord(record, List.of());
         if (record.claimant() != null) {
             policy.onClaim();
             if (record.claimant().equals(context.self())) {
@@ -185,9 +186,7 @@ public final class Shard {
     }
 
     public boolean isReplicatedElsewhere() {
-        return isFullyReplicated()
-                && record.getHolders().stream()
-                        .noneMatch(holder -> holder.name().equals(context.self().name()));
+        return isFullyReplicated() && !record.hasHolder(context.self().name());
     }
 
     /** An unverified copy may be corrupt, so it lets no node become ready or drop its own copy. */
@@ -195,7 +194,9 @@ public final class Shard {
         boolean isComplete =
                 context.wal().isVerified() && context.store().countMissingEntries(record) == 0 && !hasCorruptEntry();
         return new PeerProtocol.ShardStatus(
-                record.version(), isComplete ? record.epoch().number() : 0);
+                record.version(),
+                isComplete ? record.epoch().number() : 0,
+                context.recordCopies().getDurableEpoch(record.shard()));
     }
 
     /** Returns whether this node is a replica, and has yet to replace an entry or key block that has turned out corrupt. */
@@ -276,6 +277,10 @@ public final class Shard {
         checkEpoch(request.record().epoch().number());
         checkState(record.claimant() != null, "fence of shard %s has no claim", record.shard());
         backfill.copyOpenEpoch(request.targetEnd());
+        if (record.isSameVersion(request.record())
+                && record.hasHolder(context.self().name())) {
+            context.recordCopies().storeRecord(record, request.addedNodes());
+        }
         EpochLog log = getOpenLog(LogKind.ENTRIES);
         // After a crash, entries beyond a gap may be a torn tail that no node can complete.
         boolean isOriginal = record.epoch().replicas().contains(context.self());
@@ -290,7 +295,8 @@ public final class Shard {
                 context.store().countMissingEntries(record),
                 isOriginal && !isLeader && intactEnd < log.getHighestEnd(),
                 leaderDurableEnd,
-                isLeader ? committedEnd : null);
+                isLeader ? committedEnd : null,
+                context.recordCopies().listDurableHolderNames(request.record()));
     }
 
     private boolean isUnfencedFollower() {

@@ -14,12 +14,16 @@ import com.sonmar.log.restore.RestoreProtocol;
 import com.sonmar.log.restore.RestoreProtocol.EntryRange;
 import com.sonmar.log.restore.RestoreProtocol.StoredRun;
 import com.sonmar.logserver.storage.KeyBlock;
+import com.sonmar.logserver.wal.Disk;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
 import com.sonmar.logserver.wal.LogKind;
+import com.sonmar.logserver.wal.SegmentScanner;
+import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.RegisterCopy;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,7 +32,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Collects what a restore needs to know of a disk's entries, which may come in any order. */
-final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
+public final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
     private record EpochKey(int shard, long epoch) {}
 
     private record RunKey(int shard, KeyRun run) {}
@@ -39,8 +43,16 @@ final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
     private final Map<Long, CommitCopy> commits = new HashMap<>();
     private final Map<String, RegisterCopy> registers = new HashMap<>();
 
-    InventoryBuilder(RestoreProtocol.Scan request) {
+    private InventoryBuilder(RestoreProtocol.Scan request) {
         this.request = request;
+    }
+
+    /** Reads all of the disk of {@code node}, blocking. */
+    public static RestoreProtocol.Inventory scanDisk(Disk disk, Replica node, RestoreProtocol.Scan request)
+            throws IOException {
+        InventoryBuilder builder = new InventoryBuilder(request);
+        SegmentScanner.scanDisk(disk, builder);
+        return builder.buildInventory(node, new ShardRecordFiles(disk).getRecords());
     }
 
     /** A copy of metadata is valid even in an uncommitted entry, because the metadata nodes committed it first. */
@@ -69,7 +81,7 @@ final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
         }
     }
 
-    RestoreProtocol.Inventory buildInventory(Replica node, List<ShardRecord> records) {
+    private RestoreProtocol.Inventory buildInventory(Replica node, List<ShardRecord> records) {
         List<EntryRange> ranges = new ArrayList<>();
         positions.forEach((key, stored) -> stored.asRanges()
                 .forEach(range -> ranges.add(

@@ -9,7 +9,6 @@ import com.sonmar.logserver.LogNode;
 import com.sonmar.logserver.wal.Disk;
 import com.sonmar.logserver.wal.DiskIdentity;
 import com.sonmar.logserver.wal.FileDisk;
-import com.sonmar.logserver.wal.SegmentScanner;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Subscription;
@@ -37,7 +36,6 @@ public final class RestorableLogNode implements RoleService {
 
     private final NodeContext context;
     private final Path directory;
-    private final ShardRecordFiles recordFiles;
     /** Runs all access to the disk, and the start after a restore. */
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-restore").daemon().factory());
@@ -53,8 +51,6 @@ public final class RestorableLogNode implements RoleService {
     private RestorableLogNode(NodeContext context) {
         this.context = context;
         directory = LogNode.getWalDirectory(context);
-        recordFiles = new ShardRecordFiles(
-                directory, context.metadata().getClusterInfo().shardCount());
     }
 
     public static RestorableLogNode start(NodeContext context) {
@@ -138,9 +134,7 @@ public final class RestorableLogNode implements RoleService {
 
     private void startNode() {
         context.metadata().joinCluster();
-        LogNode started = LogNode.start(context);
-        node = started;
-        subscriptions.add(started.followRecords(record -> executor.execute(() -> recordFiles.writeRecord(record))));
+        node = LogNode.start(context);
     }
 
     private <T> CompletableFuture<T> submitRequest(DiskOperation<T> operation) {
@@ -170,11 +164,8 @@ public final class RestorableLogNode implements RoleService {
     private RestoreProtocol.Inventory scanDisk(Disk disk, RestoreProtocol.Scan request) throws IOException {
         Member self = context.self();
         long diskId = DiskIdentity.loadDiskId(disk, request.logId(), new SecureRandom());
-        InventoryBuilder builder = new InventoryBuilder(request);
-        SegmentScanner.scanDisk(disk, builder);
-        return builder.buildInventory(
-                new Replica(self.name(), self.incarnation(), diskId, self.zone(), self.rpcAddress()),
-                recordFiles.readRecords());
+        return InventoryBuilder.scanDisk(
+                disk, new Replica(self.name(), self.incarnation(), diskId, self.zone(), self.rpcAddress()), request);
     }
 
     private <T> T accessDisk(DiskOperation<T> operation) {

@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.EpochStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,11 @@ public record ShardRecord(
         @Nullable Replica claimant,
         List<Replica> formerReplicas,
         KeyManifest keys) {
+    /** Orders the records of one shard. A restore starts the versions over, in a higher epoch. */
+    public static final Comparator<ShardRecord> OLDEST_FIRST = Comparator.comparingLong(
+                    (ShardRecord record) -> record.epoch().number())
+            .thenComparingInt(ShardRecord::version);
+
     private static final byte FORMAT_VERSION = 2;
 
     /** Format version 1, whose idempotency keys are all in entries. */
@@ -78,6 +84,18 @@ public record ShardRecord(
                 shard, version + 1, trimPosition, sealedEpochs, epoch, claimant, formerReplicas, newKeys);
     }
 
+    /** Returns this version with {@code nodes} among its holders, as a disk stores it before a seal may add them. */
+    public ShardRecord withPossibleHolders(List<Replica> nodes) {
+        List<Replica> others = Stream.concat(
+                        formerReplicas.stream(), nodes.stream().filter(node -> !hasHolder(node.name())))
+                .toList();
+        return new ShardRecord(shard, version, trimPosition, sealedEpochs, epoch, claimant, others, keys);
+    }
+
+    public boolean isSameVersion(ShardRecord other) {
+        return OLDEST_FIRST.compare(this, other) == 0;
+    }
+
     /** Seals the open epoch at {@code endPosition}, which {@code holders} have fsynced, and opens the next. */
     public ShardRecord withNextEpoch(long endPosition, List<Replica> holders, List<Replica> replicas) {
         List<SealedEpoch> chain = new ArrayList<>(sealedEpochs);
@@ -108,6 +126,11 @@ public record ShardRecord(
     /** Returns the nodes that may have this shard's entries, the leader first. */
     public List<Replica> getHolders() {
         return Stream.concat(epoch.replicas().stream(), formerReplicas.stream()).toList();
+    }
+
+    /** Returns whether a node is a holder under any incarnation. */
+    public boolean hasHolder(String name) {
+        return getHolders().stream().anyMatch(holder -> holder.name().equals(name));
     }
 
     public byte[] encode() {

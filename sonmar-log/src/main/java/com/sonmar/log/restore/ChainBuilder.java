@@ -11,7 +11,6 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.restore.RestoreProtocol.EntryRange;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -34,13 +33,10 @@ public final class ChainBuilder {
     public ChainBuilder(int shard, List<Inventory> disks) {
         this.shard = shard;
         this.disks = disks;
-        // A restore starts the versions over, in a higher epoch.
         record = disks.stream()
                 .flatMap(disk -> disk.records().stream())
                 .filter(stored -> stored.shard() == shard)
-                .max(Comparator.comparingLong(
-                                (ShardRecord stored) -> stored.epoch().number())
-                        .thenComparingInt(ShardRecord::version))
+                .max(ShardRecord.OLDEST_FIRST)
                 .orElse(null);
         disks.stream()
                 .flatMap(this::streamRanges)
@@ -118,6 +114,11 @@ public final class ChainBuilder {
         // Any two replicas may have acknowledged an entry, and those of an inferred epoch are unknown.
         if (absentNames.size() > (inferredStarts.isEmpty() ? 1 : 0)) {
             return "the disks of " + absentNames + " are absent";
+        }
+        // Any two holders may have continued the shard, or have added other nodes to it, without a trace on the rest.
+        List<String> absentHolderNames = listAbsentNames(record.getHolders().stream());
+        if (absentHolderNames.size() >= Math.min(2, record.getHolders().size())) {
+            return "the disks of " + absentHolderNames + " are absent";
         }
         // Any nodes may be the replicas of a later epoch. One replica of a smaller epoch can open that without a trace.
         if (record.claimant() != null

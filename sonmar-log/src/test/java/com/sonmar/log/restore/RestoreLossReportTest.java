@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered shard reports every loss that its disks cannot rule out. */
 class RestoreLossReportTest {
@@ -64,13 +63,17 @@ class RestoreLossReportTest {
 
     /** The first node was down, and the second stopped or was full before it had copied the claimed record. */
     @Test
-    @ExpectedToFail(
-            value = "a node answers a fence before its copy of the record is durable",
-            withExceptions = AssertionError.class)
     void twoAbsentNodesMayHaveContinuedAnEpochWhoseClaimIsOnNoDisk() {
         ShardRecord record = THREE_REPLICAS.withNextEpoch(50, NODES, NODES.subList(0, 3));
 
         assertThat(buildChain(record, 0, 1).lossReason()).isNotNull();
+    }
+
+    @Test
+    void soleHolderOfARestoreMayHaveAddedAnyNodes() {
+        ShardRecord restored = buildChain(THREE_REPLICAS, 0).toRecord(NODES.subList(0, 1));
+
+        assertThat(buildChain(restored, 1, 2).lossReason()).isEqualTo("the disks of [log-0] are absent");
     }
 
     @Test

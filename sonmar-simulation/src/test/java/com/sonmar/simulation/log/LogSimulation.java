@@ -3,7 +3,6 @@ package com.sonmar.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.log.AppendResult;
-import com.sonmar.logserver.LogServerSettings;
 import com.sonmar.simulation.environment.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +22,8 @@ public final class LogSimulation {
         return runSeed(seed, Map.of(), _ -> {});
     }
 
-    public static Outcome runSeedWithPartialFaults(long seed) {
-        return runSeed(seed, Map.of(LogServerSettings.SCRUB_INTERVAL.key(), "1s"), LogFaultInjector::addPartialFaults);
+    public static Outcome runSeedWithPartialFaults(long seed, Map<String, String> settings) {
+        return runSeed(seed, settings, LogFaultInjector::addPartialFaults);
     }
 
     private static Outcome runSeed(long seed, Map<String, String> settings, Consumer<LogFaultInjector> configuration) {

@@ -9,13 +9,15 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.LogServerSettings;
+import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.Seeds;
 import com.sonmar.simulation.environment.SimulatedDisk;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -58,7 +60,13 @@ class PartialFaultTest {
 
     @Test
     void keepsEveryPromiseUnderRandomPartialFaults() {
-        Seeds.runSeeds(SEEDS_PER_CORE, LogSimulation::runSeedWithPartialFaults);
+        Seeds.runSeeds(SEEDS_PER_CORE, seed -> LogSimulation.runSeedWithPartialFaults(seed, Map.of()));
+    }
+
+    @Test
+    void keepsEveryPromiseUnderRandomPartialFaultsWhileScrubbing() {
+        Map<String, String> settings = Map.of(LogServerSettings.SCRUB_INTERVAL.key(), "1s");
+        Seeds.runSeeds(SEEDS_PER_CORE, seed -> LogSimulation.runSeedWithPartialFaults(seed, settings));
     }
 
     /** Each bit of {@code linkMask} blocks the connections of one direction between the leader and one follower. */
@@ -221,15 +229,13 @@ class PartialFaultTest {
 
     /** A restore reads the copies of these records. */
     @Test
-    void reportsNewRecordsOnANodeThatReachesNoMetadataNode() {
+    void storesNewRecordsOnANodeThatReachesNoMetadataNode() throws IOException {
         cutFromMetadata(firstFollower);
-        List<ShardRecord> records = new ArrayList<>();
-        var _ = firstFollower.server.followRecords(records::add);
 
         leader.kill();
         scheduler.runFor(Duration.ofSeconds(10));
 
-        assertThat(records).containsAll(cluster.getRecords());
+        assertThat(new ShardRecordFiles(firstFollower.disk).getRecords()).containsAll(cluster.getRecords());
     }
 
     @Test
