@@ -5,6 +5,5 @@
 - **Cause:** `RestartGuard` lets only the two newest waiting servers start, and chose the one that waited for a writable disk. On a full tmpfs the server exited, probably in the mapped read of a sparse log file.
 - **Fix:** Such a server reports `UNWRITABLE`, and is not chosen. A chosen server announces its start and reads the statuses again, so a disk that is freed meanwhile
   cannot make a third voter. Log files are read as streams.
-- **Cost:** One more round of status requests for each start. If the unwritable disk is newer than both others, they still wait: its last transaction may have been
-  acknowledged together with a disk that has since been replaced by an old copy.
+- **Cost:** One more round of status requests for each start. If the unwritable disk is newer than both others, [one of them copies it](bug-newest-metadata-disk-full-blocks-restart.md).
 - **Test:** `EnsembleRecoveryTest.twoServersRestartWhileTheThirdDiskIsUnwritable`, `RestartGuardTest`.

@@ -42,17 +42,31 @@ final class EmbeddedPeer implements AutoCloseable {
             ZooKeeperTls.setServerProperties(settings);
         }
         File files = directory.toFile();
-        peer = new QuorumPeer(
-                ensemble.getQuorumServers(),
-                files,
-                files,
-                FAST_LEADER_ELECTION,
-                index + 1L,
-                TICK_MILLIS,
-                INIT_LIMIT_TICKS,
-                SYNC_LIMIT_TICKS,
-                SYNC_LIMIT_TICKS,
-                null);
+        peer =
+                new QuorumPeer(
+                        ensemble.getQuorumServers(),
+                        files,
+                        files,
+                        FAST_LEADER_ELECTION,
+                        index + 1L,
+                        TICK_MILLIS,
+                        INIT_LIMIT_TICKS,
+                        SYNC_LIMIT_TICKS,
+                        SYNC_LIMIT_TICKS,
+                        null) {
+                    // ZooKeeper renames each epoch file into its directory, which it does not fsync.
+                    @Override
+                    public void setAcceptedEpoch(long epoch) throws IOException {
+                        super.setAcceptedEpoch(epoch);
+                        PeerDisk.forceFile(getTxnFactory().getSnapDir().toPath());
+                    }
+
+                    @Override
+                    public void setCurrentEpoch(long epoch) throws IOException {
+                        super.setCurrentEpoch(epoch);
+                        PeerDisk.forceFile(getTxnFactory().getSnapDir().toPath());
+                    }
+                };
         if (isSecured) {
             // The default factory has no TLS, and ZooKeeper selects another only by a system property.
             System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());

@@ -2,7 +2,6 @@ package com.sonmar.metadata.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.AsynchronousFileChannel;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -61,11 +60,7 @@ final class FailStopStorage extends FileTxnSnapLog {
         checkNoFailure();
         try {
             File snapshot = super.save(tree, sessions, true);
-            // The interrupt that stops a peer would fail a FileChannel, and ZooKeeper exits after a failed snapshot.
-            try (AsynchronousFileChannel snapshotDirectory =
-                    AsynchronousFileChannel.open(getSnapDir().toPath())) {
-                snapshotDirectory.force(true);
-            }
+            PeerDisk.forceFile(getSnapDir().toPath());
             removeOldFiles();
             return snapshot;
         } catch (IOException e) {

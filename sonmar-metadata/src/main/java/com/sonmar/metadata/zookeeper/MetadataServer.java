@@ -1,6 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.MetadataSettings;
@@ -19,8 +20,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +82,7 @@ public final class MetadataServer implements AutoCloseable {
         this.disk = new PeerDisk(dataDirectory);
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
+        DatabaseTransfer.registerHandlers(rpcServer, disk.getDatabaseDirectory());
         rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
         ClusterClock clock = new ClusterClock(ensemble.servers(), rpcClient, InstantSource.system());
         rpcServer.register(
@@ -185,7 +190,9 @@ public final class MetadataServer implements AutoCloseable {
             try {
                 List<PeerStatus> statuses = collectStatuses();
                 Decision decision = RestartGuard.decide(statuses, selfIndex);
-                if (decision != Decision.WAIT && confirmStart(decision)) {
+                if (decision == Decision.COPY_NEWEST) {
+                    copyNewestDatabase(statuses);
+                } else if (decision != Decision.WAIT && confirmStart(decision)) {
                     prepareStart(decision, statuses);
                     hasDatabase = decision == Decision.INITIALIZE || diskStatus.zxid() >= 0;
                     LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
@@ -194,7 +201,7 @@ public final class MetadataServer implements AutoCloseable {
                 obstacle = statuses.stream().anyMatch(status -> RestartGuard.isForeign(status, statuses))
                         ? "the disks are of different ensembles, as before and after a restore: " + statuses
                         : "the other servers have no quorum yet: " + statuses;
-            } catch (RpcException | KeeperException e) {
+            } catch (RpcException | ExecutionException e) {
                 obstacle = e.getMessage();
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
@@ -205,7 +212,23 @@ public final class MetadataServer implements AutoCloseable {
             }
             Futures.sleep(POLL_INTERVAL);
         }
+        disk.raiseEpochs(diskStatus.epoch());
         peer = new EmbeddedPeer(ensemble, selfIndex, directory, settings);
+    }
+
+    /** The newest disk may have the only copy of a committed write, so no quorum may form without its history. */
+    private void copyNewestDatabase(List<PeerStatus> statuses) throws IOException {
+        int sourceIndex = RestartGuard.findNewestIndex(statuses);
+        NodeAddress source = ensemble.servers().get(sourceIndex);
+        LOG.warn("Copying the database of {}, whose disk is the newest and unwritable: {}", source, statuses);
+        try {
+            disk.replaceDatabase(
+                    target -> DatabaseTransfer.downloadFiles(rpcClient, source, target), statuses.get(sourceIndex));
+        } catch (IOException | SonmarException e) {
+            LOG.warn("Cannot copy the database of {}: {}", source, e.toString());
+            Futures.sleep(WRITE_FAILURE_BACKOFF);
+        }
+        diskStatus = disk.recoverStatus();
     }
 
     /** Returns whether the peer is part of a quorum and has caught up. */
@@ -266,20 +289,26 @@ public final class MetadataServer implements AutoCloseable {
         return replies.stream().map(Futures::getResult).toList();
     }
 
+    /** A multi is a transaction that a quorum logs, even if it only checks. */
+    private List<OpResult> writeThroughOthers() throws IOException, KeeperException, InterruptedException {
+        try (ZooKeeper others = new ZooKeeper(
+                ensemble.withoutServer(selfIndex).getConnectString(),
+                (int) REQUEST_TIMEOUT.toMillis(),
+                _ -> {},
+                ZooKeeperTls.createClientConfig(settings))) {
+            return others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
+        }
+    }
+
     private void prepareStart(Decision decision, List<PeerStatus> statuses)
-            throws IOException, KeeperException, InterruptedException {
+            throws IOException, ExecutionException, InterruptedException {
         if (decision == Decision.INITIALIZE) {
             EmbeddedPeer.markForInitialization(directory);
         } else if (decision == Decision.JOIN_AFTER_WRITE) {
-            String connectString = ensemble.withoutServer(selfIndex).getConnectString();
-            try (ZooKeeper others = new ZooKeeper(
-                    connectString,
-                    (int) REQUEST_TIMEOUT.toMillis(),
-                    _ -> {},
-                    ZooKeeperTls.createClientConfig(settings))) {
-                // A multi is a transaction that a quorum logs, even if it only checks.
-                others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
-            }
+            // Closing a ZooKeeper client discards its thread's interrupt, which has to stop this one.
+            FutureTask<?> write = new FutureTask<>(this::writeThroughOthers);
+            Thread.startVirtualThread(write);
+            write.get();
             // Epoch files have no checksum, and a peer never follows a leader below its accepted epoch.
             long quorumEpoch = statuses.stream()
                     .filter(status -> status.state() == State.SERVING)

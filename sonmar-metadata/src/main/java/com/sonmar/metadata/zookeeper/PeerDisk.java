@@ -8,6 +8,8 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Writer;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import java.util.zip.CheckedInputStream;
+import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -57,11 +60,13 @@ record PeerDisk(Path directory) {
             long zxid = loadDatabase(storage, tree);
             long epoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
             long acceptedEpoch = readAcceptedEpoch();
-            if (acceptedEpoch < epoch || (zxid < 0 ? epoch > 0 : epoch < ZxidUtils.getEpochFromZxid(zxid))) {
+            if (acceptedEpoch < epoch || (zxid < 0 && epoch > 0)) {
                 throw new IOException("accepted epoch %d, current epoch %d and zxid 0x%x disagree"
                         .formatted(acceptedEpoch, epoch, zxid));
             }
-            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid, PeerStatus.getEnsembleId(tree));
+            // A follower stores its leader's transactions before it stores the epoch.
+            long joinedEpoch = Math.max(epoch, ZxidUtils.getEpochFromZxid(zxid));
+            return new PeerStatus(PeerStatus.State.WAITING, joinedEpoch, zxid, PeerStatus.getEnsembleId(tree));
         } catch (IOException | RuntimeException e) {
             LOG.error(
                     "The database in {} is damaged, and will be copied from the other metadata servers", directory, e);
@@ -91,13 +96,70 @@ record PeerDisk(Path directory) {
         return readEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
     }
 
+    /** Raises both epoch files to at least {@code epoch}. ZooKeeper does not start with a transaction of a later epoch. */
+    void raiseEpochs(long epoch) throws IOException {
+        raiseEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME, epoch);
+        raiseEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME, epoch);
+    }
+
+    private void raiseEpoch(String fileName, long epoch) throws IOException {
+        if (readEpoch(fileName) < epoch) {
+            new AtomicFileWritingIdiom(
+                    getDatabaseDirectory().resolve(fileName).toFile(),
+                    (Writer writer) -> writer.write(Long.toString(epoch)));
+            forceFile(getDatabaseDirectory());
+        }
+    }
+
     /** Leaves the disk empty. The database replaces any earlier one in {@code damaged}, for inspection. */
     void discardDatabase() throws IOException {
         Path target = directory.resolve("damaged");
-        if (Files.exists(target)) {
-            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+        deleteDirectory(target);
         Files.move(getDatabaseDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @FunctionalInterface
+    interface DatabaseSource {
+        void copyFiles(Path targetDirectory) throws IOException;
+    }
+
+    /** Replaces the database with a copy, unless that is damaged or has another history than {@code expected}. */
+    void replaceDatabase(DatabaseSource source, PeerStatus expected) throws IOException {
+        PeerDisk copy = new PeerDisk(directory.resolve("transfer"));
+        deleteDirectory(copy.directory);
+        try {
+            Path database = Files.createDirectories(copy.getDatabaseDirectory());
+            source.copyFiles(database);
+            PeerStatus status = copy.recoverStatus();
+            if (!status.equals(expected.withState(PeerStatus.State.WAITING))) {
+                throw new IOException("the copy has status %s, expected %s".formatted(status, expected));
+            }
+            // This server has promised to follow no leader below its own accepted epoch.
+            copy.raiseEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME, readAcceptedEpoch());
+            for (Path file : MoreFiles.listFiles(database)) {
+                forceFile(file);
+            }
+            forceFile(database);
+            discardDatabase();
+            Files.move(database, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
+            forceFile(directory);
+        } finally {
+            deleteDirectory(copy.directory);
+        }
+    }
+
+    /** Fsyncs a file or directory. */
+    static void forceFile(Path path) throws IOException {
+        // The interrupt that stops a peer would fail a FileChannel, and ZooKeeper exits after a failed snapshot.
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static void deleteDirectory(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
     }
 
     /** Leaves the disk empty, and returns the database's new directory. It may be the only copy of another cluster's metadata. */
@@ -221,7 +283,7 @@ record PeerDisk(Path directory) {
         }
     }
 
-    private Path getDatabaseDirectory() {
+    Path getDatabaseDirectory() {
         return directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
     }
 }

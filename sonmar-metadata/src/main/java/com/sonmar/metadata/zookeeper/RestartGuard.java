@@ -13,12 +13,18 @@ import java.util.stream.IntStream;
  * has the newest disk of all three. A disk of another ensemble, such as one from before a restore, counts as damaged.
  */
 final class RestartGuard {
+    private static final Comparator<PeerStatus> NEWEST_FIRST = Comparator.comparingLong(PeerStatus::epoch)
+            .thenComparingLong(PeerStatus::zxid)
+            .reversed();
+
     private RestartGuard() {}
 
     enum Decision {
         WAIT,
         /** Commit a write through the other two servers, then start. */
         JOIN_AFTER_WRITE,
+        /** Replace the own database with that of {@link #findNewestIndex}, whose disk is unwritable, then decide again. */
+        COPY_NEWEST,
         START,
         /** Start with an empty database that may vote, because no server has ever been in a quorum. */
         INITIALIZE
@@ -29,11 +35,20 @@ final class RestartGuard {
         if (statuses.stream().anyMatch(status -> status.isVoter() && isForeign(status, statuses))) {
             return Decision.WAIT;
         }
-        return decideWithinEnsemble(
-                statuses.stream()
-                        .map(status -> isForeign(status, statuses) ? PeerStatus.DAMAGED_DISK : status)
-                        .toList(),
-                selfIndex);
+        return decideWithinEnsemble(markForeignAsDamaged(statuses), selfIndex);
+    }
+
+    /** Returns the server with the newest disk. Of several, it prefers one whose disk is writable. */
+    static int findNewestIndex(List<PeerStatus> statuses) {
+        List<PeerStatus> members = markForeignAsDamaged(statuses);
+        return members.indexOf(
+                Collections.min(members, NEWEST_FIRST.thenComparing(status -> status.state() == State.UNWRITABLE)));
+    }
+
+    private static List<PeerStatus> markForeignAsDamaged(List<PeerStatus> statuses) {
+        return statuses.stream()
+                .map(status -> isForeign(status, statuses) ? PeerStatus.DAMAGED_DISK : status)
+                .toList();
     }
 
     /** Returns whether the disks are of several ensembles, and no second disk is of that of {@code status}. */
@@ -53,25 +68,18 @@ final class RestartGuard {
         if (voterStates.size() >= 2) {
             return voterStates.contains(State.ELECTING) ? Decision.WAIT : Decision.JOIN_AFTER_WRITE;
         }
-        Comparator<Integer> newestFirst = Comparator.<Integer>comparingLong(
-                        index -> statuses.get(index).epoch())
-                .thenComparingLong(index -> statuses.get(index).zxid())
-                .reversed();
-        boolean isChosen = IntStream.range(0, statuses.size())
+        List<Integer> chosenIndexes = IntStream.range(0, statuses.size())
                 .filter(index -> statuses.get(index).state() == State.WAITING)
                 .boxed()
-                .sorted(newestFirst)
+                .sorted(Comparator.comparing(statuses::get, NEWEST_FIRST))
                 .limit(2 - voterStates.size())
-                .anyMatch(index -> index == selfIndex);
-        // The sort is stable, so a server that can vote precedes an unwritable one with the same transactions.
-        boolean isNewestUnwritable = IntStream.range(0, statuses.size())
-                .boxed()
-                .sorted(Comparator.comparing(index -> statuses.get(index).state() == State.UNWRITABLE))
-                .sorted(newestFirst)
-                .limit(1)
-                .anyMatch(index -> statuses.get(index).state() == State.UNWRITABLE);
-        if (!isChosen || isNewestUnwritable) {
+                .toList();
+        if (!chosenIndexes.contains(selfIndex)) {
             return Decision.WAIT;
+        }
+        if (statuses.get(findNewestIndex(statuses)).state() == State.UNWRITABLE) {
+            // A crash during the replacement leaves an empty disk, so only one server does it.
+            return chosenIndexes.getFirst() == selfIndex ? Decision.COPY_NEWEST : Decision.WAIT;
         }
         boolean isNew = statuses.stream().allMatch(status -> status.epoch() == 0 && status.state() != State.DAMAGED);
         return isNew ? Decision.INITIALIZE : Decision.START;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server whose files are intact, but hold another state than the quorum's, copies the quorum's before it serves. */
 class EnsembleDivergenceTest {
@@ -99,6 +101,37 @@ class EnsembleDivergenceTest {
             assertThat(listCatalogVersions(ensemble, 2)).hasSize(1);
             assertThat(ensemble.getDataDirectory(2).resolve("damaged")).exists();
         }
+    }
+
+    /** The disks have the same zxid, so servers 0 and 1 start first, and elect the one with the higher ID. */
+    @Test
+    @ExpectedToFail(value = "each follower takes itself for the diverged one", withExceptions = AssertionError.class)
+    void leaderWithADivergedSnapshotRepairsItself() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            ensemble.startAllServers();
+            createTable(ensemble, "first");
+            assertThat(listCatalogVersions(ensemble, 1)).hasSize(1);
+            stopServers(ensemble, 0, 1, 2);
+            ensemble.copyDisk(1, 0);
+            ensemble.copyDisk(1, 2);
+            removeFromSnapshot(ensemble.getDataDirectory(1).toFile(), Znodes.getPath(Znodes.CATALOG, 1));
+
+            for (int index = 0; index < 3; index++) {
+                ensemble.startServer(index);
+            }
+
+            assertThat(await().atMost(TIMEOUT).until(() -> listDivergedServers(ensemble), found -> !found.isEmpty()))
+                    .containsExactly(1);
+            assertThat(listCatalogVersions(ensemble, 1)).hasSize(1);
+        }
+    }
+
+    private static List<Integer> listDivergedServers(TestEnsemble ensemble) {
+        return Stream.of(0, 1, 2)
+                .filter(index -> Stream.of("version-2/diverged", "damaged")
+                        .map(ensemble.getDataDirectory(index)::resolve)
+                        .anyMatch(Files::exists))
+                .toList();
     }
 
     /** Writes a valid snapshot of the last zxid, so that only the next transaction can show the difference. */

@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.Util;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EnsembleRecoveryTest {
     enum Damage {
@@ -57,9 +57,10 @@ class EnsembleRecoveryTest {
             writer.close();
             ensemble.stopServer(0);
             ensemble.stopServer(2);
-            ensemble.wipeServer(0);
             if (damage == Damage.OLD_DISK) {
-                copyDirectory(ensemble.getDataDirectory(1), ensemble.getDataDirectory(0));
+                ensemble.copyDisk(1, 0);
+            } else {
+                ensemble.wipeServer(0);
             }
 
             ensemble.startServer(0);
@@ -73,8 +74,10 @@ class EnsembleRecoveryTest {
         }
     }
 
-    @Test
-    void twoServersRestartWhileTheThirdDiskIsUnwritable() throws Exception {
+    /** If server 1 returns with the older disk of server 2, only the unwritable disk has the write. */
+    @ParameterizedTest(name = "the unwritable disk is the newest: {0}")
+    @ValueSource(booleans = {false, true})
+    void twoServersRestartWhileTheThirdDiskIsUnwritable(boolean isNewest) throws Exception {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
             ensemble.startAllServers();
             try (ZooKeeperMetadataClient writer = ensemble.connect("writer")) {
@@ -83,8 +86,10 @@ class EnsembleRecoveryTest {
             }
             ensemble.stopServer(0);
             ensemble.stopServer(1);
-            ensemble.wipeServer(0);
-            copyDirectory(ensemble.getDataDirectory(1), ensemble.getDataDirectory(0));
+            ensemble.copyDisk(1, 0);
+            if (isNewest) {
+                ensemble.copyDisk(2, 1);
+            }
             // A directory with content fails the write probe, as a full disk does.
             Path obstacle = Files.createDirectories(ensemble.getDataDirectory(0).resolve("write-probe/content"));
 
@@ -227,13 +232,5 @@ class EnsembleRecoveryTest {
         byte[] bytes = Files.readAllBytes(file.toPath());
         bytes[index] = (byte) ~bytes[index];
         Files.write(file.toPath(), bytes);
-    }
-
-    private static void copyDirectory(Path source, Path target) throws IOException {
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
     }
 }

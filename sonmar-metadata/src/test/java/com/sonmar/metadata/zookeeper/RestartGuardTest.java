@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.COPY_NEWEST;
 import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.INITIALIZE;
 import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.JOIN_AFTER_WRITE;
 import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.START;
@@ -70,13 +71,14 @@ class RestartGuardTest {
     }
 
     @Test
-    void twoServersStartWithoutAnUnwritableOneUnlessItIsTheNewest() {
+    void twoServersStartWithoutAnUnwritableOneOnceTheyHaveItsHistory() {
         PeerStatus unwritable = NEW.withState(State.UNWRITABLE);
         assertThat(decideForWaiting(unwritable, NEW, NEW)).containsExactly(START, START);
         assertThat(decideForWaiting(unwritable, OLD, NEW)).containsExactly(START, START);
         assertThat(decideForWaiting(unwritable, OLD, NEW.withState(State.ELECTING)))
                 .containsExactly(START);
-        assertThat(decideForWaiting(unwritable, OLD, OLD)).containsExactly(WAIT, WAIT);
+        assertThat(decideForWaiting(unwritable, OLD, OLD)).containsExactly(COPY_NEWEST, WAIT);
+        assertThat(decideForWaiting(unwritable, ELECTING, OLD)).containsExactly(COPY_NEWEST);
     }
 
     private static List<Decision> decideForWaiting(PeerStatus... statuses) {

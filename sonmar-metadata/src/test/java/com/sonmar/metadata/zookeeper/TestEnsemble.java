@@ -27,6 +27,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Metadata servers and their clients inside this JVM. */
 final class TestEnsemble implements AutoCloseable {
@@ -106,6 +107,17 @@ final class TestEnsemble implements AutoCloseable {
 
     void wipeServer(int index) throws IOException {
         MoreFiles.deleteRecursively(getDataDirectory(index), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Replaces the disk of the server at {@code targetIndex}. Both servers must be stopped. */
+    void copyDisk(int sourceIndex, int targetIndex) throws IOException {
+        wipeServer(targetIndex);
+        Path source = getDataDirectory(sourceIndex);
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, getDataDirectory(targetIndex).resolve(source.relativize(path)));
+            }
+        }
     }
 
     ZooKeeperMetadataClient connect(String name) {
