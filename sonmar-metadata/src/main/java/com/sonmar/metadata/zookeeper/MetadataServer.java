@@ -270,13 +270,10 @@ public final class MetadataServer implements AutoCloseable {
             return PeerStatus.DAMAGED_DISK;
         }
         try {
-            long epoch = current.getEpoch();
+            long zxid = Math.max(diskStatus.zxid(), current.getAppliedZxid());
+            long epoch = PeerStatus.getJoinedEpoch(current.getEpoch(), zxid);
             State state = epoch == 0 && !hasDatabase ? State.NON_VOTING : State.ELECTING;
-            return new PeerStatus(
-                    current.isServing() ? State.SERVING : state,
-                    epoch,
-                    Math.max(diskStatus.zxid(), current.getAppliedZxid()),
-                    current.getEnsembleId());
+            return new PeerStatus(current.isServing() ? State.SERVING : state, epoch, zxid, current.getEnsembleId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -30,7 +30,6 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.SnapStream;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,8 +63,7 @@ record PeerDisk(Path directory) {
                 throw new IOException("accepted epoch %d, current epoch %d and zxid 0x%x disagree"
                         .formatted(acceptedEpoch, epoch, zxid));
             }
-            // A follower stores its leader's transactions before it stores the epoch.
-            long joinedEpoch = Math.max(epoch, ZxidUtils.getEpochFromZxid(zxid));
+            long joinedEpoch = PeerStatus.getJoinedEpoch(epoch, zxid);
             return new PeerStatus(PeerStatus.State.WAITING, joinedEpoch, zxid, PeerStatus.getEnsembleId(tree));
         } catch (IOException | RuntimeException e) {
             LOG.error(

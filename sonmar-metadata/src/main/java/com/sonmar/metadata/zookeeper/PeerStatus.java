@@ -2,6 +2,7 @@ package com.sonmar.metadata.zookeeper;
 
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * What a metadata server tells the others, for {@link RestartGuard}.
@@ -22,6 +23,11 @@ record PeerStatus(State state, long epoch, long zxid, long ensembleId) {
     static long getEnsembleId(DataTree tree) {
         DataNode root = tree.getNode(Znodes.ROOT);
         return root == null ? NO_ENSEMBLE : root.stat.getCtime();
+    }
+
+    /** ZooKeeper's {@code currentEpoch} is -1 for an empty database, and a follower stores it after its leader's transactions. */
+    static long getJoinedEpoch(long currentEpoch, long zxid) {
+        return Math.max(0, Math.max(currentEpoch, ZxidUtils.getEpochFromZxid(zxid)));
     }
 
     PeerStatus withState(State newState) {

@@ -106,6 +106,29 @@ class EnsembleRecoveryTest {
         }
     }
 
+    /** Server 2 cannot start at first, so the guard starts the empty server 0 beside server 1. */
+    @Test
+    void emptyServerDoesNotTakeTheTurnOfAVoter() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            ensemble.startAllServers();
+            for (int index = 0; index < 3; index++) {
+                ensemble.stopServer(index);
+            }
+            ensemble.wipeServer(0);
+            ensemble.copyDisk(1, 2);
+            Path obstacle = Files.createDirectories(ensemble.getDataDirectory(2).resolve("write-probe/content"));
+            for (int index = 0; index < 3; index++) {
+                ensemble.startServer(index);
+            }
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> Files.exists(ensemble.getDataDirectory(0).resolve("version-2/acceptedEpoch")));
+
+            Files.delete(obstacle);
+
+            ensemble.startAllServers();
+        }
+    }
+
     @Test
     void serversAreWipedOneAfterAnotherWithoutLoss() throws Exception {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
