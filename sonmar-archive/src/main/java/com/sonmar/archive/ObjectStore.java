@@ -229,7 +229,8 @@ public final class ObjectStore implements AutoCloseable {
                 boolean isPermanent = status >= 300
                         && status < 500
                         && !TRANSIENT_CLIENT_STATUSES.contains(status)
-                        && !hasErrorCode(e, "RequestTimeout");
+                        && !hasErrorCode(e, "RequestTimeout")
+                        && !hasErrorCode(e, S3Endpoint.CLOCK_SKEW_CODE);
                 if (isPermanent || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
                             state,

@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -28,6 +30,7 @@ import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.retry.ClockSkew;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -47,6 +50,9 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** The connections to one S3 endpoint. Nothing here retries. Thread-safe. */
 final class S3Endpoint implements AutoCloseable {
+    /** The error code of a request whose signature has a wrong time. Its reply corrects the time of later signatures. */
+    static final String CLOCK_SKEW_CODE = "RequestTimeTooSkewed";
+
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_ERROR_BYTES = 16 << 10;
     private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
@@ -59,6 +65,9 @@ final class S3Endpoint implements AutoCloseable {
     private final S3Client client;
     private final AtomicLong successCount = new AtomicLong();
     private volatile boolean isFailing;
+
+    /** The clock of {@link #openObject}. {@link #client} corrects its own in the same way. */
+    private volatile Clock signingClock = Clock.systemUTC();
 
     /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
     S3Endpoint(URI endpoint, int connectionCount, Settings settings) {
@@ -122,6 +131,7 @@ final class S3Endpoint implements AutoCloseable {
                 .request(request.build())
                 .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                 .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, signingClock)
                 .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                 .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false));
         HttpExecuteResponse response = httpClient
@@ -136,12 +146,18 @@ final class S3Endpoint implements AutoCloseable {
         }
         try (stream) {
             String document = new String(stream.readNBytes(MAX_ERROR_BYTES), StandardCharsets.UTF_8);
+            String errorCode = findElementText(document, "Code");
+            if (errorCode.equals(CLOCK_SKEW_CODE)) {
+                ClockSkew.getServerTime(head)
+                        .ifPresent(serverTime -> signingClock =
+                                Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), serverTime)));
+            }
             throw S3Exception.builder()
                     .statusCode(head.statusCode())
                     .requestId(head.firstMatchingHeader("x-amz-request-id").orElse("none"))
                     .awsErrorDetails(AwsErrorDetails.builder()
                             .serviceName("S3")
-                            .errorCode(findElementText(document, "Code"))
+                            .errorCode(errorCode)
                             .errorMessage(findElementText(document, "Message"))
                             .build())
                     .build();
