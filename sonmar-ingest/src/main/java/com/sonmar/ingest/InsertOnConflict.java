@@ -13,6 +13,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -35,7 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** {@code INSERT ... ON CONFLICT} on a keyed table. The proposed rows are evaluated once; a retry rereads only their keys. */
+/** {@code INSERT ... ON CONFLICT} on a keyed table. After a conflict it rereads only its keys, also where its source scans the table. */
 final class InsertOnConflict implements KeyedStatement {
     private final TableDefinition table;
     private final PlanNode source;
@@ -63,6 +64,12 @@ final class InsertOnConflict implements KeyedStatement {
                                                 && table.primaryKey().contains(column))));
     }
 
+    /** Returns whether an updated row may be computed from its own old version through {@code source}. */
+    static boolean updatesFromOwnTable(TableDefinition table, PlanNode source, ConflictAction action) {
+        return action instanceof ConflictAction.DoUpdate
+                && Plans.listScannedTables(source).stream().anyMatch(scanned -> scanned.id() == table.id());
+    }
+
     static SonmarException toRepeatedKeyError(TableDefinition table, RowReference row) {
         TextFormat format = new TextFormat("UTC");
         String key = table.primaryKey().stream()
@@ -75,16 +82,7 @@ final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
-        RowValidator validator = new RowValidator(table);
-        cut.runPlan(source, batch -> {
-            validator.validate(new InputRows(batch, null));
-            memory.reserve(batch.getSizeInBytes() + 2 * RowKey.estimateBytes(table, batch));
-            for (int row = 0; row < batch.rowCount(); row++) {
-                proposedRows
-                        .computeIfAbsent(RowKey.of(table, batch, row), _ -> new ArrayList<>(1))
-                        .add(new RowReference(batch, row));
-            }
-        });
+        cut.runPlan(source, createRowCollector());
         for (List<RowKey> keys : Iterables.partition(proposedRows.keySet(), ConditionalAppender.MAX_KEYS_PER_READ)) {
             List<RowKey> readKeys = omitDeletedKeys(
                     cut, keys.stream().filter(key -> !buffered.hasKey(key)).toList());
@@ -92,7 +90,7 @@ final class InsertOnConflict implements KeyedStatement {
                 evaluateStoredRows(cut, keys, readKeys, buffered, output);
             } else {
                 Set<RowKey> storedKeys = new StoredRowReader(cut).findStoredKeys(readKeys);
-                evaluateKeys(
+                applyAction(
                         cut,
                         keys.stream().filter(key -> !storedKeys.contains(key)).toList(),
                         buffered::findRow,
@@ -103,14 +101,21 @@ final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
-        SizePartitioner<RowReference> newRows = SizePartitioner.createForRows(
-                table, SizePartitioner.MAX_BATCH_BYTES, rows -> output.accept(new InputRows(rows, null)));
-        SizePartitioner.partitionElements(
-                keys,
-                SizePartitioner.MAX_BATCH_BYTES,
-                key -> getInputBytes(key, input),
-                batchKeys -> evaluateBatch(cut, batchKeys, input, newRows::addElement));
-        newRows.flushElements();
+        if (!updatesFromOwnTable(table, source, action)) {
+            applyAction(cut, keys, input, output);
+            return;
+        }
+        try (WriteMemoryPool.Reservation replayMemory = memory.createChild()) {
+            InsertOnConflict replay = new InsertOnConflict(table, overlaySource(keys, input), action, replayMemory);
+            Set<RowKey> keySet = Set.copyOf(keys);
+            Consumer<Batch> collector = replay.createRowCollector();
+            cut.runPlan(
+                    replay.source,
+                    batch -> collector.accept(
+                            RowReference.filterRows(batch, row -> keySet.contains(RowKey.of(table, batch, row)))));
+            replay.applyAction(
+                    cut, keys.stream().filter(replay.proposedRows::containsKey).toList(), input, output);
+        }
     }
 
     @Override
@@ -121,13 +126,50 @@ final class InsertOnConflict implements KeyedStatement {
     @Override
     public boolean readsOnlyOwnRows() {
         return !(action instanceof ConflictAction.DoUpdate update)
-                || Stream.concat(Stream.ofNullable(update.condition()), update.newRow().stream())
-                        .noneMatch(FunctionResolver::isVolatile);
+                || (!updatesFromOwnTable(table, source, action)
+                        && Stream.concat(Stream.ofNullable(update.condition()), update.newRow().stream())
+                                .noneMatch(FunctionResolver::isVolatile));
     }
 
     @Override
     public boolean readsHiddenColumns() {
-        return false;
+        return action instanceof ConflictAction.DoUpdate && TargetScan.readsHiddenColumns(source, table);
+    }
+
+    /** Returns a consumer that validates batches, and adds them to {@code proposedRows}. */
+    private Consumer<Batch> createRowCollector() {
+        RowValidator validator = new RowValidator(table);
+        return batch -> {
+            validator.validate(new InputRows(batch, null));
+            memory.reserve(batch.getSizeInBytes() + 2 * RowKey.estimateBytes(table, batch));
+            for (int row = 0; row < batch.rowCount(); row++) {
+                proposedRows
+                        .computeIfAbsent(RowKey.of(table, batch, row), _ -> new ArrayList<>(1))
+                        .add(new RowReference(batch, row));
+            }
+        };
+    }
+
+    /** Returns the source with scans of the table that read the rows of {@code keys} from {@code input}. */
+    private PlanNode overlaySource(List<RowKey> keys, InputLookup input) {
+        List<RowReference> rows =
+                keys.stream().map(input::apply).filter(Objects::nonNull).toList();
+        return StatementRows.getSource(StatementRows.replaceSourceScans(
+                new WriteCommand.Insert(table, source, action),
+                scan -> scan.table().id() == table.id() && TargetScan.canGatherColumns(scan, rows)
+                        ? TargetScan.overlayRows(scan, keys, rows)
+                        : scan));
+    }
+
+    private void applyAction(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
+        SizePartitioner<RowReference> newRows = SizePartitioner.createForRows(
+                table, SizePartitioner.MAX_BATCH_BYTES, rows -> output.accept(new InputRows(rows, null)));
+        SizePartitioner.partitionElements(
+                keys,
+                SizePartitioner.MAX_BATCH_BYTES,
+                key -> getInputBytes(key, input),
+                batchKeys -> evaluateBatch(cut, batchKeys, input, newRows::addElement));
+        newRows.flushElements();
     }
 
     /** A row of the transaction's cut may be gone by now. If the action skips its key, no append would notice that. */
@@ -160,7 +202,7 @@ final class InsertOnConflict implements KeyedStatement {
                         readKeys,
                         false,
                         memory,
-                        (batchKeys, rows) -> evaluateKeys(
+                        (batchKeys, rows) -> applyAction(
                                 cut,
                                 batchKeys,
                                 key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),

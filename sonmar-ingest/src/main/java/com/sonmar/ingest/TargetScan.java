@@ -41,7 +41,12 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
     }
 
     boolean readsHiddenColumns() {
-        return scan.columns().stream().anyMatch(column -> column < 0);
+        return readsHiddenColumns(plan, scan.table());
+    }
+
+    static boolean readsHiddenColumns(PlanNode plan, TableDefinition table) {
+        return Plans.listScans(plan).stream()
+                .anyMatch(other -> other.table().id() == table.id() && hasHiddenColumns(other));
     }
 
     /** Returns whether the plan only filters and projects the visible columns of the scan. */
@@ -135,17 +140,26 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         TableDefinition table = scan.table();
         if (node instanceof PlanNode.Scan other
                 && other.table().id() == table.id()
-                && other.columns().stream().allMatch(column -> column >= 0)
+                && canGatherColumns(other, rows)
                 && (!isInSummary || isReplacedInSummary.test(other))) {
             List<RowKey> keys = rows.stream()
                     .map(row -> RowKey.of(table, row.batch(), row.row()))
                     .toList();
-            return new PlanNode.UnionAll(List.of(omitKeys(other, createKeyLeaf(table, keys)), createLeaf(other, rows)));
+            return overlayRows(other, keys, rows);
         }
-        boolean isSummary =
-                node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window || node instanceof PlanNode.Limit;
+        // No other row shares a result that depends on the target's primary key.
+        boolean isSummary = (node instanceof PlanNode.Aggregate
+                        || node instanceof PlanNode.Window
+                        || node instanceof PlanNode.Limit)
+                && !UpdateLineage.analyzePlan(plan).isCorrelatedWith(node, table.primaryKey());
         return Plans.rewriteInputs(
                 node, input -> replaceVersions(input, rows, isReplacedInSummary, isInSummary || isSummary));
+    }
+
+    /** Returns the output of {@code scan} with {@code rows} in place of the rows of {@code keys}. */
+    static PlanNode overlayRows(PlanNode.Scan scan, List<RowKey> keys, List<RowReference> rows) {
+        PlanNode others = omitKeys(scan, createKeyLeaf(scan.table(), keys));
+        return rows.isEmpty() ? others : new PlanNode.UnionAll(List.of(others, createLeaf(scan, rows)));
     }
 
     /** Returns the output of {@code scan} without the rows whose primary keys {@code keys} outputs. */
@@ -221,10 +235,20 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
-    static Batch gatherScanColumns(PlanNode.Scan scan, List<RowReference> rows) {
+    private static boolean hasHiddenColumns(PlanNode.Scan scan) {
+        return scan.columns().stream().anyMatch(column -> column < 0);
+    }
+
+    /** Buffered rows have no hidden columns. */
+    static boolean canGatherColumns(PlanNode.Scan scan, List<RowReference> rows) {
         int visibleCount = scan.table().columns().size();
-        if (scan.columns().stream().anyMatch(column -> column < 0)
-                && rows.stream().anyMatch(row -> row.batch().columns().size() == visibleCount)) {
+        return !hasHiddenColumns(scan)
+                || rows.stream().allMatch(row -> row.batch().columns().size() > visibleCount);
+    }
+
+    private static Batch gatherScanColumns(PlanNode.Scan scan, List<RowReference> rows) {
+        int visibleCount = scan.table().columns().size();
+        if (!canGatherColumns(scan, rows)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "cannot read hidden columns of table \"%s\", which has uncommitted writes",
                     scan.table().name());

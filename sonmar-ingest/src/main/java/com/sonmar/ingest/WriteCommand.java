@@ -42,8 +42,11 @@ public sealed interface WriteCommand {
 
     /** Returns whether the write depends on the rows that its keys have. */
     default boolean readsTargetRows() {
-        return this instanceof Insert(TableDefinition table, PlanNode _, ConflictAction action)
-                ? action != null && table.isKeyed() && !InsertOnConflict.replacesWholeRow(table, action)
+        return this instanceof Insert(TableDefinition table, PlanNode source, ConflictAction action)
+                ? action != null
+                        && table.isKeyed()
+                        && (!InsertOnConflict.replacesWholeRow(table, action)
+                                || InsertOnConflict.updatesFromOwnTable(table, source, action))
                 : !(this instanceof Load);
     }
 

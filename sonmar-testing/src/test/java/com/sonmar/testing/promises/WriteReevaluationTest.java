@@ -50,6 +50,9 @@ class WriteReevaluationTest extends TwoSessionFixture {
                 "(SELECT max(n) FROM target other WHERE other.id = target.id) + 1 WHERE n > 0 | 1:101 2:21",
                 "(SELECT n FROM target other WHERE other.id = target.id LIMIT 1) + 1 | 1:101 2:21",
                 "(SELECT max(n) FROM target) + 1 | 1:101 2:21",
+                "coalesce((SELECT max(n) FROM target other WHERE other.id = target.id), n) + 1 | 1:101 2:21",
+                "CASE WHEN n < 0 THEN 0 ELSE (SELECT n FROM target other WHERE other.id = target.id LIMIT 1) + 1 END | 1:101 2:21",
+                "other.n + 1 FROM target other WHERE other.id = target.id AND other._offset >= 0 | 1:101 2:21",
                 "other.n + 1 FROM target other WHERE other.id = target.id | 1:101 2:21"
             })
     void losesNoChangeOfARowThatItReadsThroughAnotherScan(String assignment, String expectedRows) throws SQLException {
@@ -58,6 +61,26 @@ class WriteReevaluationTest extends TwoSessionFixture {
         second.execute("UPDATE target SET n = 100 WHERE id = 1");
         first.execute("COMMIT");
         assertRows("target", expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, n + 1 FROM target ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+                "SELECT id, n FROM target WHERE _offset >= 0 ON CONFLICT (id) DO UPDATE SET n = excluded.n + 1",
+                "SELECT id, max(n) + 1 FROM target GROUP BY id ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+            })
+    void upsertFromItsOwnTableLosesNoChange(String upsert) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("BEGIN; INSERT INTO target " + upsert);
+        second.execute("UPDATE target SET n = 100 WHERE id = 1");
+        first.execute("COMMIT");
+        assertRows("target", "1:101 2:21");
+
+        first.execute("BEGIN; INSERT INTO target " + upsert);
+        second.execute("DELETE FROM target WHERE id = 1");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:21");
     }
 
     @ParameterizedTest
