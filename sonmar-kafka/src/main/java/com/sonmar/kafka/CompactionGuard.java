@@ -3,7 +3,6 @@ package com.sonmar.kafka;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.sonmar.common.error.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,10 +61,10 @@ final class CompactionGuard {
             if (endOffset - startOffset > recordCounts.count(partition)
                     && System.currentTimeMillis() - sinceMillis > getRetentionMillis()
                     && !hasOnlyTransactionGaps(partition, startOffset, endOffset)) {
-                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                        "compaction may have removed unread deletes: the source has read the topic up to %s, and"
-                                + " delete.retention.ms is %d; truncate the table and create the source again",
-                        Instant.ofEpochMilli(sinceMillis), getRetentionMillis());
+                throw new SourceStoppedException(
+                        "compaction may have removed unread deletes: the source has read the topic up to %s, and delete.retention.ms is %d;"
+                                        .formatted(Instant.ofEpochMilli(sinceMillis), getRetentionMillis())
+                                + " truncate the table and create the source again");
             }
         });
     }

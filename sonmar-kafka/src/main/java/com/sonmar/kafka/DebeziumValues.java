@@ -3,6 +3,7 @@ package com.sonmar.kafka;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.sonmar.common.error.SonmarException;
@@ -14,6 +15,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -56,7 +58,11 @@ final class DebeziumValues {
     }
 
     private static JsonNode convertWithSchema(Column column, JsonNode value, JsonNode schema) {
-        return switch (schema.path("name").asText()) {
+        String typeName = schema.path("name").asText();
+        checkArgument(
+                !typeName.equals("io.debezium.data.Bits") || column.type().kind() == TypeKind.BYTEA,
+                "a bit string arrives as bytes without its length, so it needs a bytea column");
+        return switch (typeName) {
             case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" -> formatDate(value);
             case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
                 formatTimestamp(value, ChronoUnit.MILLIS);
@@ -75,9 +81,19 @@ final class DebeziumValues {
                 }
                 checkArgument(
                         column.type().kind() != TypeKind.BYTEA, "a bytea column needs binary.handling.mode=bytes");
-                yield value;
+                yield value.isArray() ? convertElements(column, value, schema.path("items")) : value;
             }
         };
+    }
+
+    private static JsonNode convertElements(Column column, JsonNode array, JsonNode elementSchema) {
+        ArrayNode elements = JsonNodeFactory.instance.arrayNode(array.size());
+        boolean hasDocuments = elementSchema.path("name").asText().equals("io.debezium.data.Json");
+        for (JsonNode element : array) {
+            elements.add(
+                    element.isNull() || hasDocuments ? element : convertWithSchema(column, element, elementSchema));
+        }
+        return elements;
     }
 
     private static JsonNode convertWithoutSchema(Column column, JsonNode value) {
@@ -111,8 +127,10 @@ final class DebeziumValues {
     }
 
     private static JsonNode formatTimestamp(JsonNode value, ChronoUnit unit) {
-        return formatTime(
-                LocalDate.EPOCH.atStartOfDay().plus(getLong(value), unit).toString());
+        return formatTime(LocalDate.EPOCH
+                .atStartOfDay()
+                .plus(getLong(value), unit)
+                .format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
     }
 
     private static JsonNode formatTime(String isoText) {

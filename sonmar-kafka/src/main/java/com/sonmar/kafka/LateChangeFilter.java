@@ -189,15 +189,24 @@ final class LateChangeFilter {
                             tombstone -> tombstone.offset() > 0
                                     && !tombstonesWithoutGap.contains(tombstone)
                                     && isCompacted.getAsBoolean(),
-                            (left, right) -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                                    "the order of the changes of key %.100s at offsets %d:%d and %d:%d is unknown; truncate the"
-                                            + " table, and create the source on a new topic with a new snapshot",
+                            (left, right) -> createOrderError(record, left, right));
+        }
+
+        /** Compaction removes an upsert only for a later change, which settles the order. A delete expires without one. */
+        private RuntimeException createOrderError(
+                ConsumerRecord<byte[], byte[]> record, RowChange left, RowChange right) {
+            String message = "the order of the changes of key %.100s at offsets %d:%d and %d:%d is unknown;"
+                            .formatted(
                                     events.findPrimaryKey(record.key(), record.value())
                                             .orElseThrow(),
                                     left.partition(),
                                     left.offset(),
                                     right.partition(),
-                                    right.offset()));
+                                    right.offset())
+                    + " truncate the table, and create the source on a new topic with a new snapshot";
+            return left.removesRow() || right.removesRow()
+                    ? new SourceStoppedException(message)
+                    : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", message);
         }
     }
 }

@@ -59,6 +59,10 @@ record RowChange(
                 getTime(event.path("ts_ns")));
     }
 
+    boolean removesRow() {
+        return kind == Kind.DELETE || kind == Kind.TOMBSTONE;
+    }
+
     /** Returns -1, 0 or 1; 0 also if a timestamp is a broker's, which does not give the order of sending. */
     int compareTimestamp(RowChange other) {
         return hasCreateTime && other.hasCreateTime ? Long.compare(timestamp, other.timestamp) : 0;

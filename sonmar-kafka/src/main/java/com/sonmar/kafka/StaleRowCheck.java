@@ -100,9 +100,7 @@ final class StaleRowCheck {
             return;
         }
         RowChange change = events.describeChange(record);
-        if (change.keyHash() == null
-                || change.kind() == RowChange.Kind.DELETE
-                || change.kind() == RowChange.Kind.TOMBSTONE) {
+        if (change.keyHash() == null || change.removesRow()) {
             return;
         }
         hasFormerKeySchema |= isFormerSchema;

@@ -244,6 +244,46 @@ class DebeziumEventsTest {
         assertThat(applyChanges(batch)).allMatch(row -> row.getLast() == null);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            days    | date[]      | {2024-02-29,NULL}        | ["2024-02-29", null]
+            moments | timestamp[] | {2024-02-29 10:00:00.50} | ["2024-02-29T10:00:00.5"]
+            """)
+    void anArrayHasTheValuesOfItsElements(String table, String type, String array, String expectedJson)
+            throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                table,
+                REQUIRED_SETTINGS,
+                "ALTER TABLE %s ALTER details TYPE %s USING '%s'".formatted(table, type, array),
+                1));
+
+        assertThat(applyChanges(batch).getFirst().get(9)).isEqualTo(parseValue(DataType.JSONB, expectedJson));
+    }
+
+    @Test
+    void aBitStringIsNotStoredAsText() throws Exception {
+        DecodedBatch batch = decodeRecords(
+                captureRecords("bits", REQUIRED_SETTINGS, "ALTER TABLE bits ALTER note TYPE varbit USING B'0011'", 1));
+
+        assertThat(getReasons(batch)).singleElement().asString().contains("\"note\"", "bit string");
+    }
+
+    @Test
+    void aValueOfAnUnknownTypeArrivesAsBytesIfItIsIncluded() throws Exception {
+        assertThat(applyChanges(captureUnknownType("included", "include.unknown.datatypes=true"))
+                        .getFirst()
+                        .get(8))
+                .isEqualTo(parseValue(DataType.BYTEA, "0/1A"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the event equals that of a source table without the column",
+            withExceptions = AssertionError.class)
+    void aValueOfAnUnknownTypeIsNotStoredAsNull() throws Exception {
+        assertThat(applyChanges(captureUnknownType("unknown", ""))).allMatch(row -> row.get(8) != null);
+    }
+
     @Test
     void aNegativeZeroKeepsItsSign() {
         DecodedBatch batch =
@@ -275,6 +315,15 @@ class DebeziumEventsTest {
         DecodedBatch batch = decodeRecords(List.of(createRecord(key, value)));
         assertThat(batch.rows()).isEmpty();
         assertThat(getReasons(batch)).singleElement().asString().contains(expectedReason);
+    }
+
+    private static DecodedBatch captureUnknownType(String table, String setting) throws Exception {
+        return decodeRecords(captureRecords(
+                table,
+                REQUIRED_SETTINGS + setting,
+                "ALTER TABLE " + table + " ALTER data TYPE pg_lsn USING '0/1A'",
+                2,
+                "UPDATE " + table + " SET paid = true"));
     }
 
     private static DecodedBatch captureChanges(String table, String settings, int recordCount, String... statements)

@@ -107,6 +107,22 @@ class DebeziumOrderTest extends KafkaFixture {
     }
 
     @Test
+    void aSourceStaysStoppedAfterADeleteOfUnknownOrderExpires() throws Exception {
+        String name = "unordered_delete";
+        int id = PARTITION_0_IDS.getFirst();
+        createTableAndTopic(name, 2);
+        broker.sendRecords(Stream.concat(createDeletion(name, id), Stream.of(createEvent(name, 1, 1, "c", id, 2))));
+        createDebeziumSource(name, "");
+        assertThat(waitForErrorOrEnd(name)).contains("order of the changes");
+
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+        for (Duration retention : List.of(Duration.ofMillis(1), Duration.ofDays(7))) {
+            broker.compactTopic(name, retention, createEvent(name, 0, 0, "u", PARTITION_0_IDS.getLast(), 3), 2);
+        }
+        assertStaysStopped(name, "order of the changes");
+    }
+
+    @Test
     void aSourceAtOldOffsetsStopsAtAnExpiredTombstone() throws Exception {
         createTableAndTopic("moved", 1);
         broker.sendRecords(Stream.concat(Stream.of(createEvent("moved", 0, 0, "c", 1, 1)), createDeletion("moved", 1)));

@@ -33,6 +33,10 @@ class DebeziumSourceTest extends KafkaFixture {
                 "SELECT error IS NOT NULL OR record_count > 1 FROM sonmar.kafka_tasks WHERE source_name = 'expired'");
         assertThat(queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = 'expired'"))
                 .contains("delete.retention.ms");
+
+        setPaused("expired", true);
+        broker.compactTopic("expired", Duration.ofDays(7), createChange("expired", 0, 9, 2, 0), 3);
+        assertStaysStopped("expired", "delete.retention.ms");
     }
 
     /** Each round moves every key to another partition, and the backlog spans many batches. */

@@ -57,6 +57,16 @@ abstract class KafkaFixture {
                         .isEqualTo("t"));
     }
 
+    /** Resumes the paused {@code source}, and checks for several retry delays that it keeps an error with {@code reason}. */
+    static void assertStaysStopped(String source, String reason) throws SQLException {
+        cluster.execute("ALTER KAFKA SOURCE " + source + " SET (paused = false)");
+        await().during(Duration.ofSeconds(10))
+                .atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertThat(
+                                queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = '" + source + "'"))
+                        .contains(reason));
+    }
+
     /** Returns the rows separated by semicolons, and their values by spaces. */
     static String queryText(String query) throws SQLException {
         return cluster.queryRows(query).stream()
