@@ -24,7 +24,7 @@ A write that depends on a write with a key is applied once too, and the evidence
 | --- | --- |
 | A retried script with a separate `DELETE` and a load; a late retry of the load after a deliberate `DELETE` | If the sessions of both attempts ran the same `DELETE` first, and rows are missing, the load fails with `0A000`. Otherwise it reports its count. |
 | The same with `TRUNCATE` | If the first attempt's session had truncated the table, the load belongs to the table's last `TRUNCATE`, and is stored again. It is never in the table twice. |
-| The same, if the load is an upload or has a connection of its own | The gateway sees exactly the requests of a late retry, which must not bring rows back. It reports its count. |
+| The same, if the load is an upload or has a connection of its own | The gateway sees exactly the requests of a late retry, which must not bring rows back. It reports its count. No fix exists: `TRUNCATE`, load, `TRUNCATE`, load on four connections is both histories, and one needs the rows while the other forbids them. |
 | An attempt died after the load, before or within a later `UPDATE` | The `UPDATE` has no identity, so the retry fails with `0A000`. A later `DELETE` just runs again. |
 | Other statements precede a stored load, and change its rows | It is another request: `0A000`. `40003` was rejected, because clients repeat it forever. |
 
@@ -41,8 +41,12 @@ A write that depends on a write with a key is applied once too, and the evidence
 | --- | --- |
 | A cancel reports `57014` for a statement whose group stores it | The wait now reports `40003` whenever it is interrupted. `StatementCombinerTest` fails without that. |
 | The catalog's `WriteLock` has no new metadata version | Kept: an upgrade stops all nodes, and earlier values are read unchanged. |
-| `CREATE TABLE AS` leaves the key set; NULL and `null` have one digest; a retry records "unknown"; concurrent statements share `random()` | From the code, all four are gone: `WriteStatements` takes the key, `StatementDigests` marks NULL, no outcome is recorded, and each statement has a nonce. |
+| `CREATE TABLE AS` leaves the key set; NULL and `null` have one digest; a retry records "unknown"; concurrent statements share `random()` | All four are gone; all but the third were run on a cluster: `WriteStatements` takes the key, `StatementDigests` marks NULL, no outcome is recorded, and each statement has a nonce. |
 | A JDBC result with a fetch size after an error and `ROLLBACK TO` | Reproduced, and [fixed](bug-rollback-to-savepoint-closes-wrong-portals.md). |
+| `gen_random_uuid()` in `WITH ... VALUES` and `CREATE TABLE AS VALUES`; `random()` in `DO UPDATE ... WHERE` | Run: each row has its own value. The last is refused as not supported. |
+| `ON CONFLICT` over a buffered row that another session deletes or changes; a copy and `TRUNCATE` beside a writer | Run: `40001`. |
+| A key after `22012` or `57014`; a retry with `pg_backend_pid()`, or with another comment | Run: the first two are new writes at a new cut, and the others are applied once. |
+| A failed message with `EXECUTE`, or with 270,000 statements | Run: nothing is stored. On a small heap the second is refused with `53200`. |
 
 ## Costs
 

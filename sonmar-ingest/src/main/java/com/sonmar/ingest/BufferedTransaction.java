@@ -383,16 +383,18 @@ final class BufferedTransaction implements WriteTransaction {
             long rowCount = addCommand(command, options, cut);
             if (rowCount > 0 && copy.isRetry()) {
                 RetriedMoves.checkRepeatable(copy, command);
-                checkRowsCopied(copy, command.table());
+                RetriedMoves.checkRowsCopied(context, copy, command.table(), writes.getLast());
+                followsRetriedCopy = true;
             }
             return rowCount;
         }
         if (isWritten(command.table()) || command.listSourceTables().stream().anyMatch(this::isWritten)) {
             // The copy's cut lacks the rows that this transaction has written since.
             long rowCount = addRegisteredWrite(command, options, key, cut);
-            if (copy.isRetry() && !(writes.getLast() instanceof RegisteredWrite change && change.isRetry())) {
-                checkRowsCopied(copy, command.table());
+            if (!(writes.getLast() instanceof RegisteredWrite)) {
+                RetriedMoves.checkRowsCopied(context, copy, command.table(), writes.getLast());
             }
+            followsRetriedCopy |= copy.isRetry() && !writes.getLast().getParts().isEmpty();
             return rowCount;
         }
         if (copy.findRegisteredCut() instanceof Cut copyCut) {
@@ -400,12 +402,6 @@ final class BufferedTransaction implements WriteTransaction {
             followsRetriedCopy = true;
         }
         return addRegisteredWrite(command, options, key, cut);
-    }
-
-    /** Makes the last write change only rows that {@code copy} has read, also after a conflict. */
-    private void checkRowsCopied(RegisteredWrite copy, TableDefinition table) {
-        RetriedMoves.checkRowsCopied(context, copy, table, writes.getLast());
-        followsRetriedCopy = true;
     }
 
     private long addCommand(WriteCommand command, WriteOptions options, CutEvaluator cut) {

@@ -162,6 +162,29 @@ class TransactionRetryTest extends WriteFixture {
     }
 
     @Test
+    void retryOfARegisteredDeleteInALaterStageRemovesNoNewerRow() {
+        Consumer<WriteTransaction> move = transaction -> {
+            transaction.add(COPY_ALL, createOptions("copy", "copy"));
+            transaction.add(createInsert(COUNTERS, null, 100, 0), createOptions("insert", "insert"));
+            transaction.commitStage(false);
+            transaction.add(DELETE_ALL, createOptions("delete", "delete"));
+        };
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            move.accept(transaction);
+            cluster.appendHandler = _ -> refuseAppend();
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, transaction::commit);
+        }
+        cluster.appendHandler = cluster.log::append;
+        gateway.execute(createInsert(COUNTERS, null, 1, 50), NO_KEY);
+
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            move.accept(transaction);
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, transaction::commit);
+        }
+        assertThat(readCounters()).containsEntry(1L, 50L);
+    }
+
+    @Test
     void rollbackOfTheLoadRestoresTheSkippedDelete() {
         commitTransaction(this::addReload);
         commitTransaction(transaction -> {

@@ -116,6 +116,18 @@ class AlteredRetryTest extends TwoSessionFixture {
     }
 
     @Test
+    void retryReadsTheViewOfItsFirstAttempt() throws SQLException {
+        String write = SET_KEY + "INSERT INTO target TABLE constants";
+        first.execute("CREATE VIEW constants AS SELECT 1 AS id, 10 AS n");
+        interruptBeforeAppend(write);
+        second.execute("CREATE OR REPLACE VIEW constants AS SELECT 1 AS id, 20 AS n");
+
+        first.execute(write);
+
+        assertRows("target", "1:10");
+    }
+
+    @Test
     void reloadIsRetriedAfterAColumnIsAdded() throws SQLException {
         String reload = "DELETE FROM target;" + SET_KEY + "INSERT INTO target VALUES (1, 10)";
         first.execute(reload);

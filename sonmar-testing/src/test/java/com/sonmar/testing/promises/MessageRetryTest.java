@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries of messages and transactions in which a write reads the table of another one. */
 class MessageRetryTest extends TwoSessionFixture {
@@ -89,6 +90,20 @@ class MessageRetryTest extends TwoSessionFixture {
 
         assertRows("source", "");
         assertRows("target", "1:1 2:2");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the move's own change looks like that of another session",
+            withExceptions = SQLException.class)
+    void retryCompletesAMoveThatHasChangedItsSource() throws SQLException {
+        String storedWrites = COPY + "SET sonmar.idempotency_key = 'mark'; UPDATE source SET n = 0;";
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute(storedWrites);
+
+        first.execute(storedWrites + "SET sonmar.idempotency_key = 'delete'; DELETE FROM source");
+
+        assertRows("source", "");
     }
 
     @ParameterizedTest
