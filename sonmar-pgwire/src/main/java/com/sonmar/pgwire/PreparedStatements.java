@@ -1,6 +1,8 @@
 package com.sonmar.pgwire;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedStatements {
     private static final int MAX_STATEMENT_COUNT = 10_000;
 
+    private static final int BYTES_PER_STATEMENT = 1024;
+    private static final int BYTES_PER_COLUMN = 128;
+
+    /** For the texts and descriptions of all connections. A session keeps syntax trees and plans only by soft references. */
+    private static final HeapLimiter NAMED_LIMITER = new HeapLimiter("prepared statements", 0.125, Duration.ZERO);
+
+    private static final HeapLimiter UNNAMED_LIMITER = new HeapLimiter("unnamed statements", 0.0625, Duration.ZERO);
+
     private final Map<String, Prepared> statements = new HashMap<>();
+    private final Map<String, HeapLimiter.Reservation> reservations = new HashMap<>();
+    private boolean isUnnamedBound;
 
     /** The result of a Parse message; {@code statement} is null for an empty query. */
     public record Prepared(
@@ -24,8 +36,33 @@ public final class PreparedStatements {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a session can have at most %d prepared statements", MAX_STATEMENT_COUNT);
         }
-        if (statements.putIfAbsent(name, statement) != null) {
+        if (statements.containsKey(name)) {
             throw SqlState.DUPLICATE_PREPARED_STATEMENT.toException("prepared statement \"%s\" already exists", name);
+        }
+        if (name.isEmpty()) {
+            isUnnamedBound = false;
+        } else if (!tryReserveMemory(NAMED_LIMITER, name, estimateBytes(statement, !holdsText(statement.sql())))) {
+            throw SqlState.OUT_OF_MEMORY.toException(
+                    "the prepared statements of this gateway's sessions fill their %d bytes of heap; deallocate some",
+                    NAMED_LIMITER.getCapacityBytes());
+        }
+        statements.put(name, statement);
+    }
+
+    /** Returns the statement for a Bind message. */
+    Prepared bindStatement(String name) {
+        isUnnamedBound |= name.isEmpty();
+        return getStatement(name);
+    }
+
+    /** Call it at a Sync. It removes a large unnamed statement that has been used, if the heap has no room to keep it. */
+    void trimUnnamedStatement() {
+        if (isUnnamedBound
+                && statements.get("") instanceof Prepared statement
+                && statement.sql().length() > MessageMemory.MAX_UNRESERVED_BYTES
+                && !reservations.containsKey("")
+                && !tryReserveMemory(UNNAMED_LIMITER, "", estimateBytes(statement, true))) {
+            removeStatement("");
         }
     }
 
@@ -39,9 +76,35 @@ public final class PreparedStatements {
 
     public void removeStatement(String name) {
         statements.remove(name);
+        if (reservations.remove(name) instanceof HeapLimiter.Reservation reservation) {
+            reservation.close();
+        }
     }
 
     public void removeAll() {
-        statements.clear();
+        List.copyOf(statements.keySet()).forEach(this::removeStatement);
+    }
+
+    private boolean tryReserveMemory(HeapLimiter limiter, String name, long byteCount) {
+        HeapLimiter.Reservation reservation = limiter.tryReserveBytes(byteCount);
+        if (reservation != null) {
+            reservations.put(name, reservation);
+        }
+        return reservation != null;
+    }
+
+    /** The PREPARE statements of one message share its text, which the first of them has reserved. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean holdsText(String sql) {
+        return statements.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().isEmpty() && entry.getValue().sql() == sql);
+    }
+
+    private static long estimateBytes(Prepared statement, boolean countsText) {
+        List<ResultColumn> columns = statement.description().columns();
+        return BYTES_PER_STATEMENT
+                + (long) BYTES_PER_COLUMN * (columns == null ? 0 : columns.size())
+                + (long) Long.BYTES * statement.parameterOids().size()
+                + (countsText ? (long) Character.BYTES * statement.sql().length() : 0);
     }
 }

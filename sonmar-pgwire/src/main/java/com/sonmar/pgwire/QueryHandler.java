@@ -100,7 +100,7 @@ final class QueryHandler implements AutoCloseable {
 
     void bindPortal(MessageBody body) {
         String portalName = body.readString();
-        Prepared prepared = statements.getStatement(body.readString());
+        Prepared prepared = statements.bindStatement(body.readString());
         List<Value> parameters =
                 BindParameters.readValues(body, prepared.description().parameterTypes(), session.getTimeZone());
         Formats resultFormats = Formats.read(body);
@@ -197,6 +197,7 @@ final class QueryHandler implements AutoCloseable {
     /** Ends a simple query or a pipeline. Portals outlive it only inside a transaction block. */
     void endImplicitTransaction() {
         session.endImplicitTransaction();
+        statements.trimUnnamedStatement();
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
         }
@@ -213,6 +214,7 @@ final class QueryHandler implements AutoCloseable {
 
     @Override
     public void close() {
+        statements.removeAll();
         closePortals();
     }
 

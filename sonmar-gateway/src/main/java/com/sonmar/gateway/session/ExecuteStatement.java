@@ -53,7 +53,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
     }
 
     private static @Nullable SessionStatement loadStatement(PreparedStatements.Prepared prepared) {
-        return prepared.statement() == null ? null : LargeStatement.unwrapStatement(prepared.statement());
+        return prepared.statement() == null ? null : EvictableStatement.unwrapStatement(prepared.statement());
     }
 
     private PreparedStatements.Prepared getPrepared() {
@@ -64,6 +64,6 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
         String sql = Streams.zip(command.arguments().stream(), types.stream(), "CAST(%s AS %s)"::formatted)
                 .collect(Collectors.joining(", ", "SELECT ", ""));
         return (PlannedStatement)
-                LargeStatement.unwrapStatement(session.parse(sql).getFirst());
+                EvictableStatement.unwrapStatement(session.parse(sql).getFirst());
     }
 }

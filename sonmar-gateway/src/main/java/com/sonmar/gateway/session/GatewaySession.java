@@ -19,6 +19,7 @@ import com.sonmar.pgwire.SessionFactory;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
@@ -42,7 +44,7 @@ public final class GatewaySession implements Session {
     private final Transaction transaction;
     private final LoadShedder.Ticket loadTicket;
     private final StatementMemory statementMemory = new StatementMemory();
-    private @Nullable PlanNode lastQueryPlan;
+    private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
 
@@ -79,11 +81,14 @@ public final class GatewaySession implements Session {
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
         }
-        if (statements.size() == 1 && StatementMemory.isLarge(sql)) {
-            return List.of(new LargeStatement(this, sql, createStatement(statements.getFirst(), sql)));
-        }
-        return statements.stream()
-                .map(statement -> createStatement(statement, sql))
+        return IntStream.range(0, statements.size())
+                .mapToObj(index -> {
+                    Supplier<Statement> parser = () -> SqlParser.parse(sql).get(index);
+                    Statement statement = statements.get(index);
+                    return statements.size() == 1
+                            ? new EvictableStatement(this, sql, statement, parser)
+                            : createStatement(statement, sql, parser);
+                })
                 .toList();
     }
 
@@ -92,12 +97,17 @@ public final class GatewaySession implements Session {
         statementMemory.reserveForText(sql);
     }
 
-    /** Returns the executable form of {@code statement}, which was parsed from {@code sql}. */
+    /** Returns the executable form of {@code statement}, which is the only one of {@code sql}. */
     public SessionStatement createStatement(Statement statement, String sql) {
+        return createStatement(statement, sql, () -> SqlParser.parse(sql).getFirst());
+    }
+
+    /** {@code parser} parses {@code statement} from {@code sql} again. */
+    SessionStatement createStatement(Statement statement, String sql, Supplier<Statement> parser) {
         return switch (statement) {
             case Command.DeclareCursor declare ->
                 new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
-            case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql);
+            case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql, parser);
             case Command.Execute execute -> new ExecuteStatement(this, execute);
             case Command command -> new CommandStatement(this, command, sql);
             case DataStatement data -> new PlannedStatement(this, data, sql);
@@ -204,12 +214,7 @@ public final class GatewaySession implements Session {
 
     /** Returns the names of the tables that the last query read. */
     public List<String> listLastScannedTables() {
-        return lastQueryPlan == null
-                ? List.of()
-                : Plans.listScannedTables(lastQueryPlan).stream()
-                        .map(TableDefinition::name)
-                        .distinct()
-                        .toList();
+        return lastScannedTables.stream().map(TableDefinition::name).distinct().toList();
     }
 
     /** Logs {@code error} with the last statement that was parsed or executed. */
@@ -234,8 +239,9 @@ public final class GatewaySession implements Session {
         return result;
     }
 
+    /** Keeps only the plan's tables, since an idle session's memory is in no budget. */
     void setLastQueryPlan(PlanNode plan) {
-        lastQueryPlan = plan;
+        lastScannedTables = List.copyOf(Plans.listScannedTables(plan));
     }
 
     @Override

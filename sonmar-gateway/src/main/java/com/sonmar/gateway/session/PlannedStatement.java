@@ -74,6 +74,12 @@ final class PlannedStatement implements SessionStatement {
         }
     }
 
+    /** Takes the place of {@link #describe}, which has returned {@code types} for an earlier instance in {@code timeZone}. */
+    void restoreDescription(List<DataType> types, String timeZone) {
+        parameterTypes = types;
+        preparedTimeZone = timeZone;
+    }
+
     @Override
     public boolean canJoinWriteGroup() {
         return switch (statement.kind()) {

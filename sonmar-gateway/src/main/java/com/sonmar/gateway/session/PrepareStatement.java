@@ -8,10 +8,13 @@ import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.SessionStatement.Description;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.Statement;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** PREPARE. Its statements share their names with those of Parse messages. */
-record PrepareStatement(GatewaySession session, Command.Prepare command, String sql) implements SessionStatement {
+/** PREPARE. Its statements share their names with those of Parse messages. {@code parser} parses {@code command} again. */
+record PrepareStatement(GatewaySession session, Command.Prepare command, String sql, Supplier<Statement> parser)
+        implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
         return new Description(declaredTypes, null);
@@ -24,7 +27,8 @@ record PrepareStatement(GatewaySession session, Command.Prepare command, String 
 
     @Override
     public StatementResult execute(List<Value> parameters) {
-        SessionStatement statement = new PlannedStatement(session, command.statement(), sql);
+        SessionStatement statement =
+                new EvictableStatement(session, sql, command.statement(), createBodyParser(parser));
         Description description = statement.describe(command.parameterTypes());
         session.getClient()
                 .getPreparedStatements()
@@ -38,5 +42,10 @@ record PrepareStatement(GatewaySession session, Command.Prepare command, String 
                                         .map(TypeOids::getOid)
                                         .toList()));
         return new StatementResult.Completion("PREPARE");
+    }
+
+    /** It is static, so that the result does not retain {@code command}. */
+    private static Supplier<Statement> createBodyParser(Supplier<Statement> commandParser) {
+        return () -> ((Command.Prepare) commandParser.get()).statement();
     }
 }

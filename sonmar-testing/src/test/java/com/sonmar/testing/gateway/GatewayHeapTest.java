@@ -1,6 +1,7 @@
 package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Role;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large statements and large HTTP results, which together exceed the gateway's heap, are all served. */
 class GatewayHeapTest {
@@ -79,6 +82,60 @@ class GatewayHeapTest {
 
             assertThat(client.queryValue("EXECUTE measure ('" + "x".repeat(100_000) + "')"))
                     .isEqualTo("100000");
+        }
+    }
+
+    /** The syntax trees and plans exceed the heap, so the first ones are rebuilt, in another time zone. */
+    @ParameterizedTest
+    @ValueSource(ints = {2500, 20_000})
+    void keepsMorePreparedStatementsThanTheirPlansFit(int listLength) throws SQLException {
+        String query = IntStream.range(0, listLength)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(
+                        ",", "SELECT extract(epoch FROM timestamptz '1970-01-02')::int WHERE $1::int IN (", ")"));
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("SET TIME ZONE 'UTC'");
+            for (int index = 0; index < 3_000_000 / listLength; index++) {
+                client.execute("PREPARE lookup_%d AS %s".formatted(index, query));
+            }
+            client.execute("SET TIME ZONE 'Asia/Tokyo'");
+
+            assertThat(client.queryValue("EXECUTE lookup_0 (1)")).isEqualTo("86400");
+        }
+    }
+
+    @Test
+    void refusesPreparedTextsThatExceedTheirMemory() throws SQLException {
+        String prepare = "PREPARE text_%d AS SELECT length('" + "x".repeat(5_000_000) + "')";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 100; index++) {
+                            client.execute(prepare.formatted(index));
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+            client.execute("DEALLOCATE text_0");
+            client.execute(prepare.formatted(0));
+
+            assertThat(client.queryValue("EXECUTE text_0")).isEqualTo("5000000");
+            client.execute("DEALLOCATE ALL");
+        }
+    }
+
+    /** Each connection's last query is its unnamed statement. */
+    @Test
+    void idleConnectionsDoNotRetainTheirLargeQueries() throws SQLException {
+        String query = "SELECT length('" + "x".repeat(5_000_000) + "')";
+        List<SqlClient> clients = new ArrayList<>();
+        try {
+            for (int index = 0; index < 90; index++) {
+                clients.add(new SqlClient(cluster.openConnection()));
+                assertThat(clients.getLast().queryValue(query)).isEqualTo("5000000");
+            }
+        } finally {
+            for (SqlClient client : clients) {
+                client.close();
+            }
         }
     }
 

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Short statements whose rows exceed the gateway's heap. */
 class WriteHeapTest {
@@ -91,6 +93,20 @@ class WriteHeapTest {
         client.assertFails("54000", "COMMIT");
 
         assertTotals("grown", 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"appended, ''", "keyed, PRIMARY KEY"})
+    void readsLargeRowsThatItsMessageHasInserted(String table, String constraint) throws SQLException {
+        client.execute("CREATE TABLE %s (id bigint %s, body text)".formatted(table, constraint));
+        client.execute("CREATE TABLE %s_totals (total bigint)".formatted(table));
+
+        client.execute(
+                "INSERT INTO %1$s SELECT id, %2$s FROM generate_series(1, %3$d) id; INSERT INTO %1$s_totals SELECT sum(length(body)) FROM %1$s"
+                        .formatted(table, BODY, ROW_COUNT));
+
+        assertThat(client.queryValue("SELECT total FROM %s_totals".formatted(table)))
+                .isEqualTo(Integer.toString(ROW_COUNT * BODY_LENGTH));
     }
 
     /** The rows fit in a request, but not with the copies of their keys. */

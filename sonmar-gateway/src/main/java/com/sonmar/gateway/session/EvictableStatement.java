@@ -4,38 +4,48 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
-import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.Statement;
 import java.lang.ref.SoftReference;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only statement of a large text, which a Parse message may keep for as long as the connection lives. It reserves
+ * A statement that a Parse message or PREPARE may keep for as long as the connection lives. If its text is large, it reserves
  * memory for each use. Between uses the garbage collector may drop its syntax tree and plan, which are then rebuilt.
  */
-final class LargeStatement implements SessionStatement {
+final class EvictableStatement implements SessionStatement {
     private final GatewaySession session;
     private final String sql;
+    private final Supplier<Statement> parser;
     private final boolean isSetting;
+    private final boolean rollsBackToSavepoint;
     private SoftReference<SessionStatement> cachedStatement;
-    private @Nullable List<DataType> parameterTypes;
+    private @Nullable Preparation preparation;
 
-    LargeStatement(GatewaySession session, String sql, SessionStatement statement) {
+    /** What {@link #describe} has determined, which a rebuilt statement must not take from the session's later state. */
+    private record Preparation(List<DataType> parameterTypes, String timeZone) {}
+
+    /** {@code parser} parses {@code syntax} from {@code sql} again, and must not retain it. */
+    EvictableStatement(GatewaySession session, String sql, Statement syntax, Supplier<Statement> parser) {
+        SessionStatement statement = session.createStatement(syntax, sql, parser);
+        this.parser = parser;
         this.session = session;
         this.sql = sql;
         isSetting = statement.isSetting();
+        rollsBackToSavepoint = statement.rollsBackToSavepoint();
         cachedStatement = new SoftReference<>(statement);
     }
 
     /** Returns the statement that {@code statement} stands for, which the caller does not keep. */
     static SessionStatement unwrapStatement(SessionStatement statement) {
-        return statement instanceof LargeStatement large ? large.loadStatement() : statement;
+        return statement instanceof EvictableStatement evictable ? evictable.loadStatement() : statement;
     }
 
     @Override
     public Description describe(List<DataType> declaredTypes) {
         Description description = loadStatement().describe(declaredTypes);
-        parameterTypes = description.parameterTypes();
+        preparation = new Preparation(description.parameterTypes(), session.getTimeZone());
         return description;
     }
 
@@ -55,6 +65,11 @@ final class LargeStatement implements SessionStatement {
     }
 
     @Override
+    public boolean rollsBackToSavepoint() {
+        return rollsBackToSavepoint;
+    }
+
+    @Override
     public boolean readsCopyData() {
         return loadStatement().readsCopyData();
     }
@@ -63,9 +78,11 @@ final class LargeStatement implements SessionStatement {
         session.reserveStatementMemory(sql);
         SessionStatement statement = cachedStatement.get();
         if (statement == null) {
-            statement = session.createStatement(SqlParser.parse(sql).getFirst(), sql);
-            if (parameterTypes != null) {
-                statement.describe(parameterTypes);
+            statement = session.createStatement(parser.get(), sql, parser);
+            if (preparation != null
+                    && (statement instanceof DeclareStatement declare ? declare.query() : statement)
+                            instanceof PlannedStatement planned) {
+                planned.restoreDescription(preparation.parameterTypes(), preparation.timeZone());
             }
             cachedStatement = new SoftReference<>(statement);
         }
