@@ -1,7 +1,7 @@
 # Reads of large log entries could exhaust the heap
 
 - **Found by:** a developer, which is a model, from the code.
-- **How it showed:** In a test, 100 readers of 16 MiB entries held all their replies at once.
+- **How it showed:** In a test, 100 readers of 16 MiB entries held all their replies at once. With 64 entries of 6 MB, two log nodes with heaps of 192 MB exited with `OutOfMemoryError`.
 - **Cause:** A read has at least one entry, of up to 16 MiB, whatever size it asks for. Only the number of reads was bounded: on a log node's disk,
   towards a follower, in the backfills of all shards, and in the tails and tiering rounds that receive the replies.
 - **Fix:** Disk reads above 1 MiB wait for room (`ReadQueue`). A follower has at most 4 MiB in flight, beside one request. A backfill discards a reply

@@ -1,0 +1,25 @@
+# Leads on memory and growth
+
+A developer, which is a model, checked these suspicions after the fixes of single crashes. The queries ran once each, on one machine with `--heap 5GiB`,
+where a query's memory limit is 146 MB.
+
+| Lead | Method | Result |
+| --- | --- | --- |
+| Rows that are numbered for `random()` or `OFFSET` do not spill | 3M rows of 100 bytes | They spill, but `OFFSET` with a `LIMIT` [did not](bug-guarded-subquery-does-not-spill.md). |
+| `CUBE` over joins; `DISTINCT ON` with one frequent key | The same rows, with the cache on | Both succeed. |
+| Nested `NOT IN` takes exponential time | Up to 60 levels over 20 rows | The plan still doubles at each level. 8 levels take 0.9 s, and more fail with `54001` in 0.1 s; with two columns, more than 5. |
+| `(a, b) NOT IN (subquery)` | 3M distinct pairs | `53200`, by the documented limit on a subquery's outer values |
+| Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 12 failed with `53200`, and one reached a timeout of 90 s. Three of the 12 were aggregations over large values, which hit the limit on long values instead of spilling. |
+| State that a session keeps | Thousands of `PREPARE` and `DECLARE` statements | Cursors are bounded. Prepared statements [were not](bug-prepared-statements-kill-gateway.md). |
+| Entries in flight to a follower; log replies | Tests | [Fixed](bug-large-entries-exhaust-log-heap.md), as is [their number](bug-many-tails-catch-up-at-once.md) |
+| The catalog grows with columns times versions | A table of 1,600 columns | [Reduced](bug-wide-table-fills-metadata-heap.md) |
+| A discarded state's build side; an old cut's tail that passes as small; a panel's latest rows | Reading | Fixed earlier: [join sides](bug-stateless-views-retain-join-sides.md), [copies](bug-small-table-copy-kills-workers.md), [latest rows](bug-latest-rows-exhaust-gateway-heap.md) |
+| `SegmentWriter`, and a segment's text above 2 GiB | Reading | A segment is bounded by [its weight](bug-view-of-wide-column-kills-workers.md). |
+| `ColumnCache` and `PackedBlocks` | Reading | A conversion stops at 1/256 of the heap, between 2 and 32 MiB. |
+| Nine busy tables fill the segment budget with their changes | Reading | All changes share 40% of it (`SegmentBudget`). |
+| Workers died with a five-minute tail at 3M changes a second | Not repeated, since it needs many hosts | `TieringBacklogTest` has the small case. |
+
+Two leads are limits of capacity, and [the sizing guide](../docs/sizing.md) has their rules. Neither was changed or run again.
+
+- The [index of a table with random keys](key-locator.md) takes 24 bytes of disk for each archived row.
+- Nothing slows producers while tiering lags. Full log disks refuse writes with `53100`, as the guarantees say, and lose none.
