@@ -39,3 +39,21 @@ bin/sonmar bench failover --heap 10GiB --workers 4 --analysts 1 --scale 0.002 --
 | A worker is killed or paused, or a log node is paused | 0 | 0 |
 | The object store is killed | 27 | 1 |
 | All workers are killed | 1,920 | 1,066; the p99 was normal after 35 s |
+
+Another at commit 673213a5, with a load average of 100 to 230. All 18 checked answers were right, and no panel failed in the last 20 s before the next fault or the end.
+
+```sh
+bin/sonmar bench failover --heap 5GiB --workers 4 --analysts 1 --scale 0.001 --query-rate 32 --warm-up 90s --downtime 30s --duration 60s \
+  --timeout 10s --checks 2 --faults kill:worker-1,stop:worker-2,stop:log-2,kill:object-store,kill:worker
+```
+
+| Fault | Failed of 960 panels during it | Failed of 1,920 after the return |
+| --- | --- | --- |
+| A worker is killed or paused, or a log node is paused | 0 | 0 |
+| The object store is killed | 19 | 2, in the first 5 s |
+| All workers are killed | 960 | 874, in the first 40 s |
+
+With `--warm-up 60s --duration 25s --faults kill:object-store,stop:object-store,kill:object-store`, 21 of 5,280 panels failed, one of them after a return. None was a keyed
+aggregate, a key lookup or a dimension join. Five were first runs of new literals. The other 16 were probably their repetitions, but the report does not say whether a panel had a view.
+
+An earlier run of that kind, at twice the load and before [the outage's fixes](bug-panels-fail-in-store-outage.md), had a load average of up to 400, and 2,870 of its 2,880 warm-up panels failed before any fault.
