@@ -9,7 +9,7 @@ where a query's memory limit is 146 MB.
 | `CUBE` over joins; `DISTINCT ON` with one frequent key | The same rows, with the cache on | Both succeed. |
 | Nested `NOT IN` takes exponential time | Up to 60 levels over 20 rows | The plan still doubles at each level. 8 levels take 0.9 s, and more fail with `54001` in 0.1 s; with two columns, more than 5. |
 | `(a, b) NOT IN (subquery)` | 3M distinct pairs | `53200`, by the documented limit on a subquery's outer values |
-| Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 12 failed with `53200`, and one reached a timeout of 90 s. Three of the 12 were aggregations over large values, which hit the limit on long values instead of spilling. |
+| Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 14 failed with `53200`, and one reached a timeout of 90 s. Three of the 14 were aggregations over large values, which hit the limit on long values instead of spilling. |
 | State that a session keeps | Thousands of `PREPARE` and `DECLARE` statements | Cursors are bounded. Prepared statements [were not](bug-prepared-statements-kill-gateway.md). |
 | Entries in flight to a follower; log replies | Tests | [Fixed](bug-large-entries-exhaust-log-heap.md), as is [their number](bug-many-tails-catch-up-at-once.md) |
 | The catalog grows with columns times versions | A table of 1,600 columns | [Reduced](bug-wide-table-fills-metadata-heap.md) |
@@ -19,7 +19,7 @@ where a query's memory limit is 146 MB.
 | Nine busy tables fill the segment budget with their changes | Reading | All changes share 40% of it (`SegmentBudget`). |
 | Workers died with a five-minute tail at 3M changes a second | Not repeated, since it needs many hosts | `TieringBacklogTest` has the small case. |
 
-Two leads are limits of capacity, and [the sizing guide](../docs/sizing.md) has their rules. Neither was changed or run again.
+Two leads were neither changed nor run again.
 
-- The [index of a table with random keys](key-locator.md) takes 24 bytes of disk for each archived row.
+- The [index of a table with random keys](key-locator.md) takes 24 bytes of disk for each archived row. It is a known issue.
 - Nothing slows producers while tiering lags. Full log disks refuse writes with `53100`, as the guarantees say, and lose none.

@@ -115,7 +115,10 @@ final class CatalogCommit {
             CatalogChange change =
                     new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
             operations.addAll(counter.incrementVersion());
-            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
+            // Each tiering round repeats its table's definition. A content change is also logged, so its limit is the
+            // plain size.
+            byte[] data = isContentChange ? Znodes.encode(change) : Znodes.encodeCompressed(change);
+            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), data));
             proposed = proposed.withChange(change);
             if (edit.object() instanceof SavedCut cut
                     && latest.getSavedCuts().stream().noneMatch(cut::isSameCut)) {

@@ -1,10 +1,19 @@
 package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.Op;
@@ -40,6 +49,8 @@ final class Znodes {
     private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
     private static final byte FORMAT_VERSION = 1;
+    private static final byte COMPRESSED_FORMAT_VERSION = 2;
+    private static final int MIN_COMPRESSED_BYTES = 2048;
 
     private Znodes() {}
 
@@ -59,6 +70,22 @@ final class Znodes {
         return wrapMessage(MessageCodec.encode(value));
     }
 
+    /** Like {@link #encode}, with the same size limit, but compresses a large value. Only {@link #decode} reads the result. */
+    static byte[] encodeCompressed(Object value) {
+        byte[] data = encode(value);
+        if (data.length < MIN_COMPRESSED_BYTES) {
+            return data;
+        }
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        compressed.write(COMPRESSED_FORMAT_VERSION);
+        try (OutputStream output = new DeflaterOutputStream(compressed)) {
+            output.write(data);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return compressed.toByteArray();
+    }
+
     /** Returns {@code data} without its format version. */
     static byte[] unwrapMessage(byte[] data) {
         return Arrays.copyOfRange(data, 1, data.length);
@@ -73,6 +100,14 @@ final class Znodes {
     }
 
     static <T> T decode(byte[] data, Class<T> type) {
+        if (data[0] == COMPRESSED_FORMAT_VERSION) {
+            try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(data, 1, data.length - 1))) {
+                return decode(input.readAllBytes(), type);
+            } catch (IOException e) {
+                throw new SonmarException(
+                        SqlState.DATA_CORRUPTED, "a stored " + type.getSimpleName() + " cannot be decompressed", e);
+            }
+        }
         if (data[0] != FORMAT_VERSION) {
             throw SqlState.DATA_CORRUPTED.toException(
                     "a stored %s has format version %d, expected %d", type.getSimpleName(), data[0], FORMAT_VERSION);

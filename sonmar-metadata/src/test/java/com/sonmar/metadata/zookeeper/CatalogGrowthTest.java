@@ -3,11 +3,15 @@ package com.sonmar.metadata.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -67,6 +71,35 @@ class CatalogGrowthTest extends SingleServerTest {
         store.readHistory().forEach(store::removeExpired);
         assertThat(zooKeeper.getChildren(Znodes.CATALOG, false)).hasSize(1);
         assertThat(reader.readLatest().getTable(tableId).archive()).isEqualTo(pointer);
+    }
+
+    @Test
+    void archiveCommitsDoNotCopyAWideDefinition() throws Exception {
+        ZooKeeperMetadataClient client = ensemble.connect("tiering");
+        CatalogStore store = client.getCatalogStore();
+        TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
+        List<Column> columns = IntStream.rangeClosed(1, 1600)
+                .mapToObj(id -> new Column(id, "measurement_" + id, DataType.BIGINT, true))
+                .toList();
+        long tableId = store.createTable(
+                        new TableDefinition(0, "wide", columns, List.of(), 4, List.of(), null), POSITIONS)
+                .getVersion();
+
+        store.commitArchive(tableId, _ -> true, null, createPointer(1), lease, false);
+
+        ZooKeeper zooKeeper = client.getSession().getZooKeeper();
+        int createdBytes =
+                zooKeeper.exists(Znodes.getPath(Znodes.CATALOG, tableId), false).getDataLength();
+        assertThat(zooKeeper
+                        .exists(Znodes.getPath(Znodes.CATALOG, tableId + 1), false)
+                        .getDataLength())
+                .isLessThan(createdBytes / 8);
+        CatalogStore reader = ensemble.connect("reader").getCatalogStore();
+        TableEntry committed = reader.readLatest().getTable(tableId);
+        assertThat(committed.archive()).isEqualTo(createPointer(1));
+        assertThat(committed.definition().columns()).isEqualTo(columns);
+        assertThat(committed.definition())
+                .isSameAs(reader.getVersion(tableId).getTable(tableId).definition());
     }
 
     @Test
