@@ -48,6 +48,14 @@ public record FirstAttempt(Catalog catalog, TableDefinition target, TableDefinit
         return target.columns().stream().anyMatch(column -> idsByName.getOrDefault(column.name(), 0) != column.id());
     }
 
+    /** Returns the current target with the first attempt's column names. A newer column gets a name that no statement can have. */
+    TableDefinition restoreColumnNames() {
+        Map<Integer, String> namesById = target.columns().stream().collect(Collectors.toMap(Column::id, Column::name));
+        return currentTarget.withColumns(currentTarget.columns().stream()
+                .map(column -> column.withName(namesById.getOrDefault(column.id(), "\0" + column.name())))
+                .toList());
+    }
+
     /** Returns the catalog with {@code definition} in place of the target's. */
     Catalog createCatalog(TableDefinition definition) {
         TableEntry entry = catalog.getTable(target.id());

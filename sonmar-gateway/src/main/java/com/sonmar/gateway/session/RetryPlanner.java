@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Plans a retry with the catalog of its idempotency key's first attempt. The target keeps its current columns if the statement means
- * the same with them, because only then can it be evaluated at a fresh cut, and beside the table's other writes.
+ * Plans a retry with the catalog of its idempotency key's first attempt. The target has its current columns, under their former names, if the
+ * statement means the same with them, because only then can it be evaluated at a fresh cut, and beside the table's other writes.
  */
 record RetryPlanner(GatewaySession session) {
     /** Returns nothing unless the session's key is registered for the target of {@code statement}, and {@code planner} succeeds. */
@@ -54,25 +54,21 @@ record RetryPlanner(GatewaySession session) {
                 || needsFirstColumns(statement, original.get(), first)) {
             return original;
         }
-        return tryPlan(planner, first.createCatalog(first.currentTarget())).or(() -> original);
+        return tryPlan(planner, first.createCatalog(first.restoreColumnNames())).or(() -> original);
     }
 
-    /** A column that is only dropped or renamed is no reason: a statement that names it cannot be planned with the current ones. */
+    /** Returns whether the statement depends on the positions of changed columns, or reads the target at its first cut. */
     private static boolean needsFirstColumns(DataStatement statement, BoundStatement original, FirstAttempt first) {
         List<Column> columns = first.target().columns();
         List<Column> currentColumns = first.currentTarget().columns();
-        boolean hasReusedName = columns.stream()
-                .anyMatch(column -> currentColumns.stream()
-                        .anyMatch(other -> other.name().equals(column.name()) && other.id() != column.id()));
-        return hasReusedName
-                || switch (statement.syntax()) {
-                    case StatementNode.CopyFromNode copy -> copy.columns().isEmpty() && !columns.equals(currentColumns);
-                    case StatementNode.InsertNode insert ->
-                        (insert.columns().isEmpty() && !retainsColumns(columns, currentColumns))
-                                || Plans.listScannedTables(((BoundStatement.Insert) original).source())
-                                        .contains(first.target());
-                    default -> false;
-                };
+        return switch (statement.syntax()) {
+            case StatementNode.CopyFromNode copy -> copy.columns().isEmpty() && !columns.equals(currentColumns);
+            case StatementNode.InsertNode insert ->
+                (insert.columns().isEmpty() && !retainsColumns(columns, currentColumns))
+                        || Plans.listScannedTables(((BoundStatement.Insert) original).source())
+                                .contains(first.target());
+            default -> false;
+        };
     }
 
     private static boolean retainsColumns(List<Column> columns, List<Column> currentColumns) {

@@ -115,6 +115,22 @@ class AlteredRetryTest extends TwoSessionFixture {
         assertRows("target", "1:null:10");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE target SET n = n + 1",
+                "INSERT INTO target (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET n = target.n + 1"
+            })
+    void retryCompletesAnUpdateOfAChangedRowAfterANameIsReused(String write) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10)");
+        interruptBeforeAppend(SET_KEY + write);
+        second.execute("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint; UPDATE target SET n = 5");
+
+        first.execute(SET_KEY + write);
+
+        assertRows("target", "1:11:5");
+    }
+
     @Test
     void retryReadsTheViewOfItsFirstAttempt() throws SQLException {
         String write = SET_KEY + "INSERT INTO target TABLE constants";
