@@ -43,6 +43,7 @@ class SpillingQueryTest {
             399990 | SELECT * FROM sales ORDER BY note OFFSET 10
             5      | SELECT * FROM sales ORDER BY note OFFSET 399990 LIMIT 5
             10     | SELECT * FROM sales OFFSET 399990 LIMIT 50
+            300000 | SELECT * FROM sales WHERE id % 2 = 0 OR note IN (SELECT note FROM sales WHERE id >= 200000 OR id % 2 = 0)
             400000 | SELECT * FROM sales WHERE CASE WHEN id >= 0 THEN note IN (SELECT note FROM sales) END
             400000 | SELECT s.* FROM stores TABLESAMPLE BERNOULLI (100) JOIN sales s USING (store_id)
             400000 | SELECT b.* FROM sales a TABLESAMPLE BERNOULLI (100) JOIN sales b USING (id)

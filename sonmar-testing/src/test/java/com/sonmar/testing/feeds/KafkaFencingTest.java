@@ -35,7 +35,7 @@ class KafkaFencingTest extends KafkaFixture {
         CompletableFuture<Void> sender =
                 CompletableFuture.runAsync(() -> sendContinuously("moved", isStopped), Thread::startVirtualThread);
         try {
-            for (int round = 0; round < 3; round++) {
+            for (int round = 0; round < 5; round++) {
                 waitUntilTrue("SELECT min(record_count) > 0 FROM sonmar.kafka_tasks WHERE source_name = 'moved'");
                 cluster.execute("ALTER KAFKA SOURCE moved SET (paused = true)");
                 String offsets = queryText(

@@ -197,6 +197,7 @@ class WriteReevaluationTest extends TwoSessionFixture {
     @Test
     void importCommitsNothingAfterAWriteHasRemovedItsLock(@TempDir Path directory) throws Exception {
         importRow(directory, "target", 1, 10);
+        var sources = database.archive.loadLedger(database.readHead("target")).sources();
         FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
         database.setUploadListener(path -> {
             if (path.endsWith(".metadata.json")) {
@@ -210,6 +211,9 @@ class WriteReevaluationTest extends TwoSessionFixture {
         database.setUploadListener(_ -> {});
 
         assertThat(update.get()).isOne();
+        // The logged row would hide an imported one, and tiering may change the snapshot.
+        assertThat(database.archive.loadLedger(database.readHead("target")).sources())
+                .isEqualTo(sources);
         assertThat(error.getState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
         assertRows("target", "1:11");
     }
