@@ -12,6 +12,6 @@ as after a corrupt header, is written to another file. The rest is copied from a
 
 **Limit.** Damage stays unnoticed for one pass: `log.scrub-interval`, plus about 2 minutes for each GiB.
 
-**Test.** `ScrubTest` and `UncachedReadTest`. The latter at first also passed with buffered reads; `bypassesThePageCache` does not. The random faults of `PartialFaultTest` run with a pass every second.
+**Test.** `ScrubTest` and `UncachedReadTest`. The latter at first also passed with buffered reads; `bypassesThePageCache` does not. The random faults of `PartialFaultTest` also run with a pass every second.
 
 After this change, none of 5,000 random seeds noticed the removal of `SafetyRuleTest`'s rule that a fence reports entries which are not fsynced. That rule now has the scripted `LateAcknowledgementTest`.

@@ -10,4 +10,4 @@ the outcome is `40003`. The copies now follow the log server's records, however 
 
 **Cost.** One commit before the first such refusal of an epoch. The append's request and refusal each have another field.
 
-**Test.** `RefusalAfterFailoverTest` and `PartialFaultTest.reportsNewRecordsOnANodeThatReachesNoMetadataNode`.
+**Test.** `RefusalAfterFailoverTest` and `PartialFaultTest.storesNewRecordsOnANodeThatReachesNoMetadataNode`.

@@ -1,0 +1,38 @@
+# Review of changed tests
+
+A fault test may be replaced only by one as strict. A model that wrote none of the changes read the removed and changed lines of test code from `cdba4a43` to `6c8c0221`,
+including edits of tests that were added in between. A verdict comes from reading, unless it names a run.
+
+## Eased, and repaired
+
+| Test | Change | Repair |
+| --- | --- | --- |
+| `KafkaFencingTest.offsetsAreFinalWhenAPauseReturns` | `5e5b748c` made the load continuous, but cut 5 pauses to 3. | 5 pauses. It passed. |
+| `WriteReevaluationTest.importCommitsNothingAfterAWriteHasRemovedItsLock` | `0a8983fb` removed the check of the snapshot. The logged row hides an imported one, so only the error showed that nothing was committed. | It compares the import ledger, which tiering does not change. It passed. |
+| `SpillingQueryTest` | `7995f76b` removed a query with `OR ... IN`, which also passed without its fix. | Restored. It passed twice. |
+| `PartialFaultTest`, random faults | `c68ef6b7` set the scrub interval to 1 s, so the default was not tested. | `c66d0bd6` had already added the default's run, with as many seeds. |
+
+## Less strict, and kept
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `PartialFaultTest`, hung read | It waits 35 s instead of 15 s. | The product's new timeout went from 10 s to 30 s, because [10 s failed an older fault test](bug-hung-disk-read-keeps-log-leader.md). The margin is still 5 s, and no promise names a time. |
+| Seven open-bug scripts of faults and configuration | Replaced by `PartialFaultTest`, `TieringRecoveryTest` and `EnsembleRecoveryTest`. | Each trigger has a test, and those of the log assert more. They use simulated or in-process faults, so these cases no longer meet a real firewall or full file system in CI. The tiering test allows 180 s where its script allowed 130 s, and has two faulty nodes. |
+| `documented-panels-not-incremental.sh` | Replaced by `RefreshCostTest` and `IdleViewTest`. | As strict for two panels. The idle panel during retention has only component tests. The first of them passed while the script failed, so `ContentChangeTest` was added. |
+| `schema-changes.sql` | A stored quotient is compared through `trim_scale`. | The value is still exact, but its text differs from PostgreSQL's. That is a [documented cost](bug-iceberg-numeric-is-string.md), and `DerivedNumericTest` checks the scale. |
+| `ExpressionCompilerTest.keepsEpochBucketsOnLongs` | The epoch itself is exempt. | Far dates need 19 digits. The quotient and the product must still be longs, but no test checks that the division takes its vectorized path. |
+| `CompleteResultTest`, interrupted `FETCH` | It accepts a closed cursor or the next row. | Neither skips a row. A suspended `FETCH` now finishes, so the earlier trigger is gone; a new test checks that position exactly. |
+| `TransactionHistoryTest` | A retry may be refused with `0A000`. | Only a retry with a write without a key before a keyed write of the same row, since `697b097d`. Its other edits are stricter: an unknown write has an end, and no retry may store a row again. |
+
+## As strict
+
+| Test | Reason |
+| --- | --- |
+| `SafetyRuleTest`'s fsync rule, `LateAcknowledgementTest` | In a run without the rule, 12 of 20 seeds sealed below an entry that the old leader then acknowledged. With it, none did, and no acknowledgement followed the seal, so the removed assertion of one cannot hold. The random log simulation keeps its seeds and faults, but [no longer reaches this case](bug-log-disks-are-not-scrubbed.md). |
+| `LogScenarioTest` (`1ec180f6`) | It checks the request with the lowest position instead of the first reply. The seed, the times and the assertion are unchanged. |
+| `ClusterClockTest` | The stub fails a new RPC method, which `ClockConfirmationTest` covers. No assertion changed. |
+| `StoreOwnershipTest` | It deletes a marker that the record names, instead of any listed one. No assertion changed. |
+| `ImportIntegrityTest` | A changed copy is now refused unless the policy decides. Four cases check the refusal, the unchanged rows and the final rows. |
+| `iceberg-numeric-is-string.sh`, cases of `OpenSqlBugTest` | Ordinary tests replace them. `DerivedNumericTest` also checks the exact Iceberg type. |
+| `ConditionalWriteTest` | An `UPDATE` with an expired cut now completes, which `RetryCompletionTest` checks. `INSERT ... SELECT` keeps the assertion. |
+| `DebeziumEventsTest`, the restore tests | They follow new, documented refusals: a NULL decimal without the required setting, and a restore without log disks or `--allow-data-loss`. The row comparisons are unchanged. |
