@@ -2,6 +2,7 @@ package com.sonmar.pgwire;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -52,7 +53,12 @@ final class ReadAheadInputStream extends InputStream {
 
     @Override
     public int read(byte[] target, int offset, int length) throws IOException {
-        lock.lock();
+        try {
+            lock.lockInterruptibly();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the read was interrupted");
+        }
         try {
             if (!pendingBytes.hasRemaining()) {
                 return hasEnded && length > 0 ? END : input.read(target, offset, length);
