@@ -53,6 +53,8 @@ public final class LogServer {
     private final ReplicationContext context;
     private final ShardReader reader;
     private final int shardCount;
+    private final String logId;
+    private final Duration scrubInterval;
     private final List<Long> startPositions;
 
     /** The shards whose record is known. */
@@ -80,6 +82,8 @@ public final class LogServer {
             throws IOException {
         this.environment = environment;
         shardCount = cluster.shardCount();
+        logId = cluster.logId();
+        scrubInterval = settings.get(LogServerSettings.SCRUB_INTERVAL);
         startPositions = cluster.startPositions();
         EventLoop loop = environment.loop();
         long diskId = DiskIdentity.bindToLog(environment.disk(), cluster.logId(), environment.random());
@@ -117,6 +121,7 @@ public final class LogServer {
             context.directory().start(this::applyRecord);
             runTick();
             expireWriteRecords();
+            scheduleIdentityScrub();
         });
         register(ClientProtocol.APPEND, request -> getShard(request.shard()).append(request));
         register(
@@ -240,6 +245,20 @@ public final class LogServer {
         } else {
             shard.applyRecord(record);
         }
+    }
+
+    private void scheduleIdentityScrub() {
+        EventLoop loop = context.loop();
+        Runnable scrub = () ->
+                DiskIdentity.scrubFile(environment.disk(), logId, context.self().diskId());
+        loop.schedule(
+                scrubInterval,
+                () -> loop.handleResult(
+                        CompletableFuture.runAsync(scrub, environment.readExecutor()),
+                        _ -> scheduleIdentityScrub(),
+                        failure -> {
+                            throw failure;
+                        }));
     }
 
     private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {

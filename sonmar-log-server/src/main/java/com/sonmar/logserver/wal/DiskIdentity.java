@@ -8,9 +8,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The file that ties a WAL directory to its cluster and gives it a random disk ID. */
 public final class DiskIdentity {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskIdentity.class);
     private static final String FILE_NAME = "identity";
     private static final String MARKER_PREFIX = "restored-";
     private static final int FORMAT_VERSION = 1;
@@ -71,6 +74,21 @@ public final class DiskIdentity {
     /** Ties the disk also to {@code logId}, the new ID that a restore gives to its log. */
     public static void addLogId(Disk disk, String logId) throws IOException {
         disk.createFile(getMarkerName(logId));
+    }
+
+    /** Rewrites the file of a running node if it is corrupt, blocking. A restart would count the whole disk as lost. */
+    public static void scrubFile(Disk disk, String logId, long diskId) {
+        try {
+            ByteBuffer stored = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
+            disk.readUncached(FILE_NAME, 0, stored);
+            if (!SegmentFormat.hasTrailingChecksum(stored.flip(), CONTENT_BYTES)) {
+                LOGGER.warn("{} is damaged; rewriting it", FILE_NAME);
+                writeIdentity(disk, logId, diskId);
+                disk.force(FILE_NAME);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("cannot scrub {}: {}", FILE_NAME, e.toString());
+        }
     }
 
     private static void writeIdentity(Disk disk, String logId, long diskId) throws IOException {

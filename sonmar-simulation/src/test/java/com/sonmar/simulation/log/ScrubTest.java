@@ -44,6 +44,23 @@ class ScrubTest {
         });
     }
 
+    /** With two corrupt identity files, two disks would count as lost, and the shard would stay closed. */
+    @Test
+    void restartsAfterEachDiskWasCorruptedInTurn() {
+        Fixture fixture = new Fixture(7);
+        fixture.appendEntries();
+        for (LogHost host : fixture.cluster.hosts) {
+            host.disk.corruptFiles(1);
+            fixture.scheduler.runFor(SCRUB_TIMEOUT);
+        }
+
+        fixture.cluster.hosts.forEach(LogHost::losePower);
+        fixture.cluster.hosts.forEach(LogHost::start);
+
+        fixture.cluster.waitUntilReady();
+        fixture.appendEntries();
+    }
+
     @Test
     void isNotReadyWhileACorruptEntryCannotBeReplaced() {
         Fixture fixture = new Fixture(7);
