@@ -69,9 +69,6 @@ final class CreateTableBinder {
         if (node.columnNames().size() > query.columns().size()) {
             throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
         }
-        Set<DataType> declaredTypes = new HashSet<>(castTypes);
-        Plans.listScans(query.plan()).forEach(scan -> declaredTypes.addAll(scan.getOutputTypes()));
-        declaredTypes.remove(DataType.NUMERIC);
         List<Integer> scales = NumericScales.deriveScales(query.plan());
         List<DataType> planTypes = query.plan().getOutputTypes();
         List<ColumnDefinition> columns = new ArrayList<>();
@@ -81,7 +78,9 @@ final class CreateTableBinder {
             Identifier name = index < node.columnNames().size()
                     ? node.columnNames().get(index)
                     : new Identifier(0, output.name());
-            DataType type = output.type().kind() == TypeKind.NUMERIC && !declaredTypes.contains(output.type())
+            boolean isDeclared = output.type().precision() > 0
+                    && (castTypes.contains(output.type()) || isSourceColumn(query.plan(), index));
+            DataType type = output.type().kind() == TypeKind.NUMERIC && !isDeclared
                     ? createDerivedType(scales.get(index))
                     : output.type();
             checkColumnType(name, type);
@@ -99,6 +98,35 @@ final class CreateTableBinder {
                 node.ifNotExists(),
                 new BoundStatement.Query(
                         rows, query.columns(), query.parameters(), node.withData() ? query.cutHint() : null));
+    }
+
+    /** Returns whether the output {@code index} of {@code plan} has the values of a table's column, and computes none. */
+    private static boolean isSourceColumn(PlanNode plan, int index) {
+        return switch (plan) {
+            case PlanNode.Scan _ -> true;
+            case PlanNode.Project project ->
+                isSourceColumn(project.input(), project.expressions().get(index));
+            case PlanNode.Aggregate aggregate ->
+                index < aggregate.groupKeys().size()
+                        && isSourceColumn(
+                                aggregate.input(), aggregate.groupKeys().get(index));
+            case PlanNode.UnionAll union -> union.inputs().stream().allMatch(input -> isSourceColumn(input, index));
+            // The outputs of the other nodes start with those of their inputs.
+            default -> {
+                int inputIndex = index;
+                for (PlanNode input : Plans.getInputs(plan)) {
+                    if (inputIndex < input.getOutputTypes().size()) {
+                        yield isSourceColumn(input, inputIndex);
+                    }
+                    inputIndex -= input.getOutputTypes().size();
+                }
+                yield false;
+            }
+        };
+    }
+
+    private static boolean isSourceColumn(PlanNode input, Expression expression) {
+        return expression instanceof Expression.ColumnReference column && isSourceColumn(input, column.index());
     }
 
     private static DataType createDerivedType(int scale) {

@@ -41,7 +41,7 @@ final class HintedUnions {
                     scope.getVisibleFields().stream().map(Scope.Field::value).toList();
             addOperand(
                     select,
-                    select.items().getFirst().expression().offset(),
+                    getOffset(select.items().getFirst()),
                     result,
                     select.from().isEmpty()
                             ? null
@@ -55,6 +55,10 @@ final class HintedUnions {
         }
     }
 
+    private static int getOffset(QueryBody.SelectItem item) {
+        return item.span() == null ? item.expression().offset() : item.span().start();
+    }
+
     private boolean isChecking() {
         return !impliedHintRanges.isEmpty() && !relations.isInStoredView();
     }
@@ -62,13 +66,24 @@ final class HintedUnions {
     private void addOperand(QueryBody body, int offset, BoundQuery result, @Nullable PlanNode source) {
         PlanNode plan = new PlanNode.Project(result.input().getUnoptimizedPlan(), result.outputs());
         List<PlanNode> plans = source == null ? List.of(plan) : List.of(source, plan);
+        // Without FROM, the rows come from subqueries, which are the only later parts of the text that are already
+        // bound.
+        List<Operand> subqueries = source != null
+                ? List.of()
+                : operandsBySelect.values().stream()
+                        .filter(other ->
+                                other.offset() > offset && Plans.containsNode(other.plan(), HintedUnions::dependsOnCut))
+                        .toList();
         operandsBySelect.put(
                 body,
                 new Operand(
                         offset,
                         plan,
-                        Suppliers.memoize(() ->
-                                plans.stream().map(signatures::computeSignature).toList())));
+                        Suppliers.memoize(() -> Stream.concat(
+                                        plans.stream().map(signatures::computeSignature),
+                                        subqueries.stream().flatMap(subquery -> subquery.signatures().get().stream()))
+                                .distinct()
+                                .toList())));
     }
 
     /** The operands of {@code operation} must have been bound. */

@@ -48,6 +48,8 @@ class DerivedNumericTest {
             5 | SELECT sum(rate - 1.5) OVER (ORDER BY id) FROM sales
             2 | SELECT sum(CASE WHEN id = 1 THEN amount END) FROM sales GROUP BY ROLLUP (id)
             2 | SELECT sum(amount) FROM sales UNION SELECT 1.25
+            2 | SELECT max(amount) FROM sales
+            2 | SELECT -amount FROM sales
             1 | VALUES (1.5), (NULL)
             """)
     void archivesTheValuesOfTheQueryAsDecimals(int expectedScale, String query) throws Exception {
@@ -76,7 +78,7 @@ class DerivedNumericTest {
     @Test
     void keepsOnlyADeclaredPrecision() throws SQLException {
         client.execute(
-                "CREATE TABLE mixed AS SELECT amount, NULL::numeric(7,1) AS declared, 0.0 AS literal FROM sales WITH NO DATA");
+                "CREATE TABLE mixed AS SELECT amount, NULL::numeric(7,1) AS declared, 0.0 AS literal FROM (SELECT DISTINCT b.amount FROM sales a JOIN sales b USING (id)) s WITH NO DATA");
         client.execute("INSERT INTO mixed VALUES (1.234, 1.25, 100.5)");
         client.assertFails("22003", "INSERT INTO mixed (literal) VALUES (0.25)");
 
