@@ -16,6 +16,16 @@ The developer, which is a model, compared each recorded problem that has no `bug
 | Loads for views do not count towards `query.user-max-scan-size` | They are shared between users. | [Dashboards](../docs/dashboards.md) |
 | A thread dump can crash a busy node | The fault is in the JDK. | [Operations](../docs/operations.md) |
 
+## Leads on connectors and security that showed no bug
+
+The model that fixed the connectors ran the first two once, and read the code for the third.
+
+| Lead | Result |
+| --- | --- |
+| A failover between Kafka brokers loses or repeats records | Each of three brokers was killed once and paused for 15 s once. All 244,200 JSON records were stored once, and a compacted Debezium topic of 101,734 records gave the right table. |
+| `sonmar.grants` reads stale metadata | A gateway was paused during each `GRANT`, `save_cut`, `DROP TABLE` and `REVOKE` of another, and all 160 reads directly afterwards were right. The history of dropped tables is a linearizable read. |
+| `sonmar.tables` lists an uncommitted table | It does, under a generated name. The SQL and Iceberg catalogs and `GRANT ON ALL TABLES` omit it. |
+
 ## They need many machines
 
 These were seen once, in [the large runs](../docs/performance-scale.md), which were not repeated. They are neither confirmed nor refuted on the present code.

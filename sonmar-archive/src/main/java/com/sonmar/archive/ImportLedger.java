@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.sonmar.common.schema.HiddenColumn;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The source files that have been imported into a table.
  *
  * @param copies the digest of the source that an import last skipped at each path, unless a file was imported from it since
- * @param duplicatedDigests the digests of the sources that an import has found at two paths at once
+ * @param duplicatedDigests the digests of the sources that an import has found at two paths at once. Their {@code copies} outlast a replacement,
+ *     so that the other path does not load the replaced rows again.
  */
 public record ImportLedger(List<Source> sources, Map<String, String> copies, Set<String> duplicatedDigests) {
     public static final ImportLedger EMPTY = new ImportLedger(List.of());
@@ -106,14 +108,13 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies, Set
             newCopies.remove(source.toGivenPath());
         }
         newCopies.putAll(change.copies().digestsByPath());
-        Set<String> digests = newSources.stream().map(Source::digest).collect(Collectors.toSet());
-        newCopies.values().retainAll(digests);
-        return new ImportLedger(
-                newSources,
-                newCopies,
-                Stream.concat(duplicatedDigests.stream(), change.copies().duplicatedDigests().stream())
-                        .filter(digests::contains)
-                        .collect(Collectors.toCollection(TreeSet::new)));
+        Set<String> digests = newSources.stream().map(Source::digest).collect(Collectors.toCollection(HashSet::new));
+        Set<String> newDuplicatedDigests = new TreeSet<>(duplicatedDigests);
+        newDuplicatedDigests.addAll(change.copies().duplicatedDigests());
+        newCopies.values().removeIf(digest -> !digests.contains(digest) && !newDuplicatedDigests.contains(digest));
+        digests.addAll(newCopies.values());
+        newDuplicatedDigests.retainAll(digests);
+        return new ImportLedger(newSources, newCopies, newDuplicatedDigests);
     }
 
     ImportLedger withoutSources(Set<Source> removedSources) {

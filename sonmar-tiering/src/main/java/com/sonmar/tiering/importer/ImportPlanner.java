@@ -70,7 +70,7 @@ final class ImportPlanner {
         sourcesByGivenPath = Multimaps.index(ledger.sources(), source -> Path.of(source.toGivenPath()));
         copyPathsByDigest = Multimaps.index(
                 ledger.copies().keySet(), path -> requireNonNull(ledger.copies().get(path)));
-        planNewFiles(files);
+        planNewFiles(files, policy);
         if (policy != ChangedFilePolicy.APPEND) {
             planChangedFiles(files, policy);
         }
@@ -125,7 +125,7 @@ final class ImportPlanner {
         });
     }
 
-    private void planNewFiles(List<SourceFile> files) {
+    private void planNewFiles(List<SourceFile> files, ChangedFilePolicy policy) {
         ListMultimap<String, ImportLedger.Source> sourcesByBytes = Multimaps.index(
                 ledger.sources(),
                 source -> source.origin() == null
@@ -142,6 +142,11 @@ final class ImportPlanner {
                             .filter(file.getIdentity()::matchesEarlierSchema)
                             .findFirst());
             String path = file.getCanonicalPath().toString();
+            if (source.isEmpty() && policy != ChangedFilePolicy.APPEND && wasReplaced(file)) {
+                progress.accept("Skipping " + path
+                        + ", whose rows a corrected copy has replaced; --changed-files=append loads it again");
+                continue;
+            }
             String earlierPath =
                     source.isPresent() ? source.get().path() : pathsByDigest.putIfAbsent(file.getDigest(), path);
             if (earlierPath == null) {
@@ -164,6 +169,12 @@ final class ImportPlanner {
                 sourcesByFile.put(file, known);
             });
         }
+    }
+
+    private boolean wasReplaced(SourceFile file) {
+        return file.getDigest()
+                        .equals(ledger.copies().get(file.getCanonicalPath().toString()))
+                && listVersions(file).isEmpty();
     }
 
     /** After DROP COLUMN, the digest of an unchanged file may be that of another source. */
@@ -196,8 +207,8 @@ final class ImportPlanner {
                 || Stream.concat(Stream.of(source.path()), copyPathsByDigest.get(source.digest()).stream())
                         .map(Path::of)
                         .filter(Files::isRegularFile)
-                        .anyMatch(other ->
-                                !SourcePaths.toRealPath(other).equals(file.getRealPath()) && hasContent(other, file));
+                        .anyMatch(other -> !SourcePaths.toCanonicalPath(other).equals(file.getCanonicalPath())
+                                && hasContent(other, file));
     }
 
     private List<ImportLedger.Source> listVersions(SourceFile file) {
@@ -214,7 +225,7 @@ final class ImportPlanner {
                         Stream.concat(resolvedPaths.stream(), Stream.of(givenPath))
                                 .flatMap(path ->
                                         Stream.ofNullable(ledger.copies().get(path.toString())))
-                                .map(digest -> requireNonNull(sourcesByDigest.get(digest))))
+                                .flatMap(digest -> Stream.ofNullable(sourcesByDigest.get(digest))))
                 .toList();
     }
 
@@ -227,12 +238,19 @@ final class ImportPlanner {
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
         for (SourceFile file : files) {
             List<ImportLedger.Source> versions = listVersions(file);
-            if (versions.isEmpty()
-                    || knownFiles.containsKey(versions.getLast())
-                    || versions.contains(sourcesByFile.get(file))) {
+            if (versions.isEmpty() || versions.contains(sourcesByFile.get(file))) {
                 continue;
             }
-            if (policy != ChangedFilePolicy.REPLACE_ORIGINAL && wasCopy(file, versions.getLast())) {
+            boolean isCopy = wasCopy(file, versions.getLast());
+            if (isCopy && policy == ChangedFilePolicy.REPLACE_ORIGINAL) {
+                knownFiles.remove(versions.getLast());
+                plan.copies()
+                        .digestsByPath()
+                        .putIfAbsent(
+                                versions.getLast().path(), versions.getLast().digest());
+            } else if (knownFiles.containsKey(versions.getLast())) {
+                continue;
+            } else if (isCopy) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                         "%s has changed since it was skipped as a copy of %s, whose %d rows are in table \"%s\"; use --changed-files=replace-original to replace those rows, or --changed-files=append to keep them",
                         file.getPath(),

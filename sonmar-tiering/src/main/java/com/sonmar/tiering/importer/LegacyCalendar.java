@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * proleptic Gregorian values with the same year, month, day and local time.
  */
 final class LegacyCalendar {
-    private static final String SPARK_VERSION_KEY = "org.apache.spark.version";
+    static final String SPARK_VERSION_KEY = "org.apache.spark.version";
     private static final String SPARK_DATE_TIME_KEY = "org.apache.spark.legacyDateTime";
     private static final String SPARK_INT96_KEY = "org.apache.spark.legacyINT96";
     static final String SPARK_TIME_ZONE_KEY = "org.apache.spark.timeZone";

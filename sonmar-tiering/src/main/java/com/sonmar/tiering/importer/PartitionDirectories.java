@@ -99,19 +99,27 @@ final class PartitionDirectories {
                 throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
                         "it cannot be converted to %s without loss", column.type());
             }
-            String writerZone = footer.properties().get(LegacyCalendar.SPARK_TIME_ZONE_KEY);
-            if (column.type().kind() == TypeKind.TIMESTAMPTZ
-                    && writerZone != null
-                    && !value.equals(new TextFormat(writerZone).parse(column.type(), decodeText(encodedText)))) {
-                throw SqlState.INVALID_DATETIME_FORMAT.toException(
-                        "Spark wrote it in time zone %s, and not in UTC; add its UTC offset to the name, or use a timestamp column",
-                        writerZone);
+            if (column.type().kind() == TypeKind.TIMESTAMPTZ) {
+                checkSparkTimeZone(footer, decodeText(encodedText), value);
             }
             return value;
         } catch (SonmarException | NumberFormatException e) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.toException(
                     "%s, column \"%s\": invalid value \"%s\" in a directory name: %s",
                     file, column.name(), encodedText, e.getMessage());
+        }
+    }
+
+    /** Spark writes a time in its session's zone, without an offset. Its footer names that zone only in the legacy calendar. */
+    private static void checkSparkTimeZone(ParquetFooter footer, String text, Value value) {
+        String zone = footer.properties().get(LegacyCalendar.SPARK_TIME_ZONE_KEY);
+        boolean isSparkFile = zone != null || footer.properties().containsKey(LegacyCalendar.SPARK_VERSION_KEY);
+        // Any zone other than UTC shows whether the text has an offset.
+        TextFormat format = new TextFormat(zone == null ? "Asia/Tokyo" : zone);
+        if (isSparkFile && text.contains(":") && !value.equals(format.parse(value.type(), text))) {
+            throw SqlState.INVALID_DATETIME_FORMAT.toException(
+                    "Spark wrote it in time zone %s; add its UTC offset to the name, such as +00, or use a timestamp column",
+                    zone == null ? "spark.sql.session.timeZone, which the file does not record" : zone);
         }
     }
 

@@ -58,13 +58,13 @@ final class SourceFile {
     /** Reads the footer, checks the columns and computes the digest. */
     SourceFile(Path path, TableDefinition table) {
         this.path = path;
-        realPath = SourcePaths.toRealPath(path);
         this.table = table;
         try {
             file = new StableFile(path);
             footer = ParquetFooter.read(path.toString(), file.getSize(), file::readRange);
             matchColumns();
             identity = computeIdentity();
+            realPath = resolveFileLink();
         } catch (IOException e) {
             throw SourcePaths.toReadError(path, e);
         }
@@ -79,6 +79,7 @@ final class SourceFile {
         return SourcePaths.toCanonicalPath(path);
     }
 
+    /** Returns the target of a link to a file of the same partition, and otherwise the canonical path. */
     Path getRealPath() {
         return realPath;
     }
@@ -137,6 +138,12 @@ final class SourceFile {
     /** Names a row for an error message. Messages count rows from 1. */
     String describeRow(long row) {
         return path + ", row " + (row + 1);
+    }
+
+    /** Links from several partitions to one file are different sources. */
+    private Path resolveFileLink() throws IOException {
+        Path target = path.toRealPath();
+        return identity.isInSamePartition(target) ? target : getCanonicalPath();
     }
 
     private SourceIdentity computeIdentity() throws IOException {

@@ -144,6 +144,11 @@ final class SourceIdentity {
         return hasDigest(source, commonNames, this::listTexts);
     }
 
+    /** Returns whether the directories of {@code path} supply the same columns with the same values. */
+    boolean isInSamePartition(Path path) {
+        return hasSameValues(PartitionDirectories.listDirectories(path), origin.directoryNames());
+    }
+
     private boolean hasDigest(ImportLedger.Source source, Set<String> names, TextCandidates candidates) {
         return searchDigest(byteHash, names, absentColumnIds, candidates)
                 .limit(MAX_CANDIDATE_COUNT)

@@ -56,15 +56,6 @@ final class SourcePaths {
         }
     }
 
-    /** Like {@link #toCanonicalPath}, but also resolves a link to the file itself, which must exist. */
-    static Path toRealPath(Path file) {
-        try {
-            return file.toRealPath();
-        } catch (IOException e) {
-            throw toReadError(file, e);
-        }
-    }
-
     static SonmarException toReadError(Path path, Exception cause) {
         return new SonmarException(SqlState.IO_ERROR, "could not read " + path + ": " + cause, cause);
     }

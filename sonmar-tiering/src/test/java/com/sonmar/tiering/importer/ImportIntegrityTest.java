@@ -123,6 +123,22 @@ class ImportIntegrityTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2024-01-01 10%3A00%3A00, false", "2024-01-01 10%3A00%3A00+00, true", "2024-01-01, true"})
+    void refusesADirectoryTimeThatSparkWroteInAnUnknownZone(String text, boolean isAccepted) throws IOException {
+        TableDefinition table = createTable(DataType.TIMESTAMPTZ);
+        ParquetFiles.writeFile(
+                directory.resolve("v=" + text + "/a.parquet"),
+                "required int64 id;",
+                List.of(List.of(1L)),
+                writer -> writer.withExtraMetaData(Map.of("org.apache.spark.version", "4.0.0")));
+        if (isAccepted) {
+            assertThat(importDirectory(table).rowCount()).isEqualTo(1);
+        } else {
+            assertThatThrownBy(() -> importDirectory(table)).hasMessageContainingAll("column \"v\"", "UTC offset");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFalseNullCountHidesNoNullFromAConstraint(boolean isKey) throws IOException {
         TableDefinition table = fixture.createTable(
@@ -290,6 +306,42 @@ class ImportIntegrityTest {
                             table.name(), List.of(isLinkFirst == (id == 2) ? file : link), ChangedFilePolicy.REPLACE);
             assertThat(readRows(table, 0)).containsExactly(List.of(id));
         }
+    }
+
+    @Test
+    void loadsEachPartitionThatLinksToOneFile() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
+        for (long id = 1; id <= 2; id++) {
+            Path target = writeIds("blob.parquet", id);
+            for (String name : List.of("month=1", "month=2")) {
+                Path link = Files.createDirectories(directory.resolve(name)).resolve("a.parquet");
+                Files.deleteIfExists(link);
+                Files.createSymbolicLink(link, target);
+                createImporter(_ -> {}).importFiles(table.name(), List.of(link), ChangedFilePolicy.REPLACE);
+            }
+            assertThat(readRows(table, 0, 1)).containsExactlyInAnyOrder(List.of(id, 1L), List.of(id, 2L));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a.parquet, a.parquet, REPLACE",
+        "b.parquet, b.parquet, REPLACE_ORIGINAL",
+        "b.parquet, '', REPLACE_ORIGINAL"
+    })
+    void anUnchangedCopyRevivesNoReplacedRow(String correctedName, String importedName, ChangedFilePolicy policy)
+            throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        writeIds("a.parquet", 1);
+        writeIds("b.parquet", 1);
+        importDirectory(table);
+        writeIds(correctedName, 2);
+        createImporter(_ -> {}).importFiles(table.name(), List.of(directory.resolve(importedName)), policy);
+
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(0, 0, 2));
+        assertThat(readRows(table, 0)).containsExactly(List.of(2L));
+        createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.APPEND);
+        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
     }
 
     @Test
