@@ -5,9 +5,9 @@
   and that of `COPY` without a column list `22P04` after `ADD COLUMN`.
 - **Cause:** [The first attempt's catalog](bug-retry-names-altered-column.md) was used only if planning failed, or a source had another layout. Uploads recorded none.
 - **Fix:** Every write with a key looks up its first attempt before it is planned (`FirstAttempt`), and uses that catalog. The target keeps its current columns, under their former names, if the request means the same with them,
-  so that a reload or a half-written `UPDATE` is still completed after `ADD COLUMN`. A transaction with uncommitted DDL records no version, since none has its columns.
+  so that a reload or a half-written `UPDATE` is still completed after `ADD COLUMN`. A transaction whose uncommitted DDL changes what a name denotes records no version, since none has its columns.
 - **First version:** It used the former columns whenever a name was reused. A tester showed that a half-written `UPDATE` then never completed after a conflict
-  (`retryCompletesAnUpdateOfAChangedRowAfterANameIsReused`).
+  (`retryCompletesAnUpdateOfAChangedRowAfterANameIsReused`). It also recorded no version after any DDL, even `TRUNCATE` (`truncatingReloadIsRetriedAfterAColumnIsRenamed`).
 - **Limits:** The catalog lasts for `cut.retention` after the `ALTER TABLE`. A key is found through its table, so a former table name gives `42P01`.
 - **Cost:** Two more lookups in the log for each write with a key, uploads included. Their time was not measured.
 - **Test:** `AlteredRetryTest.retryFillsTheColumnsOfItsFirstAttempt`, `copyWithoutAColumnListKeepsItsColumns`, and `IdempotencyKeyTest.retriedUploadNamesTheColumnsOfItsFirstAttempt`.

@@ -9,6 +9,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -421,14 +423,20 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private long addOverlaidCommand(WriteCommand command, CutEvaluator cut) {
-        return addBoundCommand(
-                StatementRows.replaceSourceScans(
-                        StatementRows.bindNonce(command, UUID::randomUUID),
-                        scan -> hasWrites(scan.table().id())
-                                ? OverlaidScan.createPlan(
-                                        scan, getReadableRows(scan.table()).listWritesBefore(writes.size()), cut)
-                                : scan),
-                cut);
+        WriteCommand bound = StatementRows.bindNonce(command, UUID::randomUUID);
+        Function<PlanNode.Scan, PlanNode> overlay = scan -> hasWrites(
+                        scan.table().id())
+                ? OverlaidScan.createPlan(scan, getReadableRows(scan.table()).listWritesBefore(writes.size()), cut)
+                : scan;
+        if (bound instanceof WriteCommand.Insert
+                || !TargetScan.findScan(StatementRows.getSource(bound)).readsHiddenColumns()) {
+            return addBoundCommand(StatementRows.replaceSourceScans(bound, overlay), cut);
+        }
+        // Only an overlaid scan has the hidden columns of buffered rows, so it replaces that of the target too.
+        TableDefinition table = bound.table();
+        PlanNode source = StatementRows.replaceScans(StatementRows.getSource(bound), false, overlay);
+        return addEvaluatedStatement(
+                table, new UpdateOrDelete(bound, source, memory), new BufferedRows(table, memory), cut);
     }
 
     private long addBoundCommand(WriteCommand bound, CutEvaluator cut) {
@@ -438,7 +446,7 @@ final class BufferedTransaction implements WriteTransaction {
             return addRows(
                     table, output -> StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, output));
         }
-        return addEvaluatedStatement(table, keyed, cut);
+        return addEvaluatedStatement(table, keyed, getReadableRows(table), cut);
     }
 
     private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
@@ -486,12 +494,12 @@ final class BufferedTransaction implements WriteTransaction {
         return rowCount;
     }
 
-    /** Adds a statement whose rows depend on the existing ones. */
-    private long addEvaluatedStatement(TableDefinition table, KeyedStatement keyed, CutEvaluator cut) {
+    /** Adds a statement whose rows depend on the existing ones. It reads {@code buffered} in place of their keys' stored rows. */
+    private long addEvaluatedStatement(
+            TableDefinition table, KeyedStatement keyed, BufferedRows buffered, CutEvaluator cut) {
         PartBuilder builder = context.createPartBuilder(table, null, memory);
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
-        BufferedRows buffered = getReadableRows(table);
         buffered.indexWrites();
         keyed.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
         List<Part> parts = builder.finish();

@@ -79,8 +79,7 @@ final class StatementRows {
         };
     }
 
-    private static PlanNode replaceScans(
-            PlanNode node, boolean keepsFirstLeaf, Function<PlanNode.Scan, PlanNode> replacer) {
+    static PlanNode replaceScans(PlanNode node, boolean keepsFirstLeaf, Function<PlanNode.Scan, PlanNode> replacer) {
         if (node instanceof PlanNode.Scan scan) {
             return keepsFirstLeaf ? scan : replacer.apply(scan);
         }

@@ -5,11 +5,13 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +39,9 @@ final class CommitOrder {
     /** By table ID, the columns whose values a query or a write has used. */
     private final SetMultimap<Long, Integer> usedColumnIds = HashMultimap.create();
 
+    /** By ID, the tables that have taken the name of a retried write's source since its first attempt. Nothing has read their rows. */
+    private final Map<Long, String> uncopiedTableNames = new HashMap<>();
+
     /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. */
     private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds) {}
 
@@ -48,6 +53,24 @@ final class CommitOrder {
     void recordCopy(PlanNode.Scan scan, Cut cut) {
         recordScan(scan);
         copyCuts.merge(scan.table().id(), cut, CommitOrder::selectEarlierCut);
+    }
+
+    void recordReplacedSources(WriteCommand command, Catalog current) {
+        for (TableDefinition source : command.listSourceTables()) {
+            current.findTable(source.name())
+                    .map(entry -> entry.definition().id())
+                    .filter(tableId -> tableId != source.id())
+                    .ifPresent(tableId -> uncopiedTableNames.put(tableId, source.name()));
+        }
+    }
+
+    /** Throws 0A000 if the table, whose rows the transaction changes or removes, has replaced one that it has copied. */
+    void checkTableCopied(long tableId) {
+        if (uncopiedTableNames.get(tableId) instanceof String name) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "table \"%s\" was replaced since an earlier attempt copied it, so this retry could remove rows that were not copied; check the table, and run the transaction with new keys",
+                    name);
+        }
     }
 
     /** Call it before {@code command} is added to {@code writes}. */
@@ -72,6 +95,7 @@ final class CommitOrder {
         readTableIds.clear();
         copyCuts.clear();
         usedColumnIds.clear();
+        uncopiedTableNames.clear();
     }
 
     void commitSchemaChanges() {
@@ -88,6 +112,9 @@ final class CommitOrder {
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
         schemaChanges.checkChanges();
+        uncopiedTableNames.keySet().stream()
+                .filter(tableId -> schemaChanges.emptiesTable(totalStepCount, tableId))
+                .forEach(this::checkTableCopied);
         writes.skipAppliedWrites(tableId -> schemaChanges.emptiesTable(totalStepCount, tableId)
                 || schemaChanges.dropsColumn(totalStepCount, tableId, usedColumnIds.get(tableId)));
         // A table's own writes precede its lock, so a conflict that is only found then leaves them committed.

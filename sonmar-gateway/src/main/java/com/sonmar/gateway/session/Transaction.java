@@ -217,7 +217,11 @@ final class Transaction {
                 commitOrder.recordCopy(scan, writes.getLastReadCut());
             }
         }
+        if (rowCount > 0 && command.readsTargetRows()) {
+            commitOrder.checkTableCopied(command.table().id());
+        }
         if (options.idempotencyKey() != null) {
+            commitOrder.recordReplacedSources(command, schemaChanges.getCatalog(cuts.getSharedCut()));
             deleteDigestsByTableId.remove(command.table().id());
         } else if (command instanceof WriteCommand.Delete && options.statement() != null) {
             deleteDigestsByTableId.put(command.table().id(), options.statement().digest());

@@ -6,11 +6,14 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;
@@ -34,7 +37,7 @@ record WriteStatements(GatewaySession session) {
                 key != null || bound instanceof BoundStatement.Update || bound instanceof BoundStatement.Delete
                         ? describeStatement(statement, bound, values)
                         : null,
-                key == null || transaction.getSchemaChanges().getStepCount() > 0
+                key == null || hasUncommittedNames()
                         ? null
                         : session.getCuts().getSharedCut().getCatalog().getVersion());
         return switch (bound) {
@@ -64,6 +67,24 @@ record WriteStatements(GatewaySession session) {
         takeIdempotencyKey();
         checkSource(query.plan(), "CREATE TABLE AS");
         return bindPlan(query.plan(), values);
+    }
+
+    /** Returns whether the transaction's DDL has given the name of a committed table, column or view another meaning. */
+    private boolean hasUncommittedNames() {
+        PendingSchemaChanges changes = session.getTransaction().getSchemaChanges();
+        if (changes.getStepCount() == 0) {
+            return false;
+        }
+        Catalog committed = session.getCuts().getSharedCut().getCatalog();
+        Catalog pending = changes.getCatalog(session.getCuts().getSharedCut());
+        return !pending.getViews().containsAll(committed.getViews())
+                || committed.getTables().stream()
+                        .map(TableEntry::definition)
+                        .anyMatch(table -> pending.findTable(table.name())
+                                .map(TableEntry::definition)
+                                .filter(other -> other.id() == table.id()
+                                        && other.columns().equals(table.columns()))
+                                .isEmpty());
     }
 
     private @Nullable String takeIdempotencyKey() {

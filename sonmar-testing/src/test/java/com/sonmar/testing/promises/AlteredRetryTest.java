@@ -144,6 +144,17 @@ class AlteredRetryTest extends TwoSessionFixture {
     }
 
     @Test
+    void truncatingReloadIsRetriedAfterAColumnIsRenamed() throws SQLException {
+        String reload = "BEGIN; TRUNCATE target;" + SET_KEY + "INSERT INTO target (id, n) VALUES (1, 10); COMMIT";
+        first.execute(reload);
+        second.execute("ALTER TABLE target RENAME n TO m");
+
+        first.execute(reload);
+
+        assertRows("target", "1:10");
+    }
+
+    @Test
     void reloadIsRetriedAfterAColumnIsAdded() throws SQLException {
         String reload = "DELETE FROM target;" + SET_KEY + "INSERT INTO target VALUES (1, 10)";
         first.execute(reload);

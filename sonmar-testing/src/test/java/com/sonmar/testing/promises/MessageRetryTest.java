@@ -79,6 +79,28 @@ class MessageRetryTest extends TwoSessionFixture {
         assertRows("source", "3:30");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM source", "TRUNCATE source", "DROP TABLE source"})
+    void retriedMoveKeepsTheRowsOfAReplacedSource(String removal) throws SQLException {
+        String move = "BEGIN;" + COPY + removal + "; COMMIT";
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute(move);
+        second.execute("DROP TABLE IF EXISTS source; CREATE TABLE source (id int PRIMARY KEY, n bigint)");
+        second.execute("INSERT INTO source VALUES (3, 30)");
+
+        first.assertFails("0A000", move);
+
+        assertRows("source", "3:30");
+    }
+
+    @Test
+    void deleteComparesTheOffsetsOfItsMessagesRows() throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("INSERT INTO target VALUES (2, 21), (3, 30);"
+                + "DELETE FROM target WHERE _offset IN (SELECT _offset FROM target WHERE id = 2) AND n = 21");
+        assertRows("target", "1:10 3:30");
+    }
+
     @Test
     void retryCompletesTheDeletesOfUnchangedRowsUnlessTheyDependOnItsTime() throws SQLException {
         String move = COPY + "DELETE FROM source WHERE id = 1;";
