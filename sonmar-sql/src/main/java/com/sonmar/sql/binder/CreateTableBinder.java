@@ -34,8 +34,8 @@ final class CreateTableBinder {
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
 
-    /** The scale of a column whose decimals depend on the data. It holds a quotient from 1e-8 to 1e14 exactly. */
-    private static final int QUOTIENT_SCALE = 24;
+    /** Leaves 20 integer digits. A quotient's decimals depend on the data, and exceed it. */
+    private static final int MAX_DERIVED_SCALE = 18;
 
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
@@ -81,9 +81,11 @@ final class CreateTableBinder {
             boolean isDeclared = output.type().precision() > 0
                     && (castTypes.contains(output.type()) || isSourceColumn(query.plan(), index));
             DataType type = output.type().kind() == TypeKind.NUMERIC && !isDeclared
-                    ? createDerivedType(scales.get(index))
+                    ? createDerivedType(output.type(), scales.get(index))
                     : output.type();
-            checkColumnType(name, type);
+            if (!type.equals(DataType.NUMERIC)) {
+                checkColumnType(name, type);
+            }
             columns.add(new ColumnDefinition(name, type, false));
             values.add(Expressions.cast(new Expression.ColumnReference(index, planTypes.get(index)), type));
         }
@@ -129,13 +131,11 @@ final class CreateTableBinder {
         return expression instanceof Expression.ColumnReference column && isSourceColumn(input, column.index());
     }
 
-    private static DataType createDerivedType(int scale) {
-        return new DataType(
-                TypeKind.NUMERIC,
-                MAX_NUMERIC_PRECISION,
-                scale > MAX_NUMERIC_PRECISION ? QUOTIENT_SCALE : scale,
-                null,
-                true);
+    /** Without a small enough {@code scale}, the column keeps the scale of each value, which Iceberg can store only as a string. */
+    private static DataType createDerivedType(DataType type, int scale) {
+        return type.equals(DataType.NUMERIC) && scale > MAX_DERIVED_SCALE
+                ? type
+                : new DataType(TypeKind.NUMERIC, MAX_NUMERIC_PRECISION, scale, null, true);
     }
 
     TableDefinition bind() {
@@ -236,7 +236,7 @@ final class CreateTableBinder {
                 throw createDuplicateColumnError(name);
             }
             DataType type = node.columns().get(column).type();
-            if (INEXACT_KINDS.contains(type.kind())) {
+            if (INEXACT_KINDS.contains(type.kind()) || type.equals(DataType.NUMERIC)) {
                 throw SqlException.forUnsupported(
                         name.offset(), "column \"" + name.name() + "\" of type " + type + " in the " + keyName);
             }

@@ -15,9 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
-/** A {@code numeric} column of CREATE TABLE AS is an Iceberg decimal that holds each value exactly. */
+/** A {@code numeric} column of CREATE TABLE AS holds each value exactly, and is an Iceberg decimal if its scale is known. */
 class DerivedNumericTest {
     private static TestCluster cluster;
     private static SqlClient client;
@@ -53,26 +54,32 @@ class DerivedNumericTest {
             1 | VALUES (1.5), (NULL)
             """)
     void archivesTheValuesOfTheQueryAsDecimals(int expectedScale, String query) throws Exception {
-        createTotals(query, expectedScale);
-
+        assertThat(createTotals(query)).isEqualTo("decimal(38, " + expectedScale + ")");
         assertThat(client.queryRows("TABLE totals")).containsExactlyInAnyOrderElementsOf(client.queryRows(query));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"avg(amount)", "sum(amount / 3)", "max(rate) / 30000", "round(max(rate), count(*)::int)"})
-    void archivesAQuotientWithoutRounding(String expression) throws Exception {
+    @ValueSource(
+            strings = {
+                "avg(amount)",
+                "max(rate) / 7e12",
+                "avg(amount) * 1e15",
+                "sum((id / rate) * (rate / id))",
+                "1e-39"
+            })
+    void storesAndCopiesAValueWithUnlimitedDecimals(String expression) throws SQLException {
         String query = "SELECT " + expression + " FROM sales";
-        createTotals(query, 24);
+        client.execute("DROP TABLE IF EXISTS quotients, copied");
+        client.execute("CREATE TABLE quotients AS " + query);
+        client.execute("CREATE TABLE copied AS TABLE quotients");
 
-        assertThat(client.queryValue("SELECT total = (" + query + ") FROM totals"))
-                .isEqualTo("t");
+        assertThat(client.queryRows("TABLE copied")).isEqualTo(client.queryRows(query));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"max(rate) / 7e12", "avg(amount) * 1e15", "1e-39"})
-    void refusesAValueThatItsColumnCannotHold(String expression) {
-        client.assertFails("22003", "CREATE TABLE refused AS SELECT " + expression + " FROM sales");
-        client.assertFails("42P01", "TABLE refused");
+    @Test
+    @ExpectedToFail(value = "no decimal type holds every quotient", withExceptions = AssertionError.class)
+    void archivesAQuotientAsADecimal() throws Exception {
+        assertThat(createTotals("SELECT avg(amount) FROM sales")).startsWith("decimal");
     }
 
     @Test
@@ -108,17 +115,17 @@ class DerivedNumericTest {
                 .isEqualTo("-0.76 1.23 1.50");
     }
 
-    private static void createTotals(String query, int expectedScale) throws Exception {
+    /** Returns the Iceberg type of the column. */
+    private static String createTotals(String query) throws Exception {
         client.execute("DROP TABLE IF EXISTS totals");
         client.execute("CREATE TABLE totals (total) AS " + query);
         client.execute("CALL sonmar.tier('totals')");
 
         String metadata = cluster.sendGet(TestCluster.FIRST_GATEWAY, "/iceberg/v1/namespaces/public/tables/totals")
                 .body();
-        assertThat(new ObjectMapper()
-                        .readTree(metadata)
-                        .at("/metadata/schemas/0/fields/0/type")
-                        .asText())
-                .isEqualTo("decimal(38, " + expectedScale + ")");
+        return new ObjectMapper()
+                .readTree(metadata)
+                .at("/metadata/schemas/0/fields/0/type")
+                .asText();
     }
 }

@@ -61,7 +61,7 @@ SELECT * FROM slow_pages WHERE label = 'literal' AND total < 50
 CREATE TABLE ratios (page_name) AS SELECT page, sum(millis / 3.0) AS ratio, count(*) FROM clicks GROUP BY 1
 CALL sonmar.tier('ratios')
 INSERT INTO ratios SELECT 'c', 1.50, 0
-SELECT page_name, trim_scale(ratio), count FROM ratios WHERE ratio > 0.5 ORDER BY 1
+SELECT * FROM ratios WHERE ratio > 0.5 ORDER BY 1
 CREATE TABLE IF NOT EXISTS ratios AS SELECT 1
 CREATE TABLE no_rows AS SELECT * FROM clicks WITH NO DATA
 SELECT * FROM no_rows
