@@ -9,7 +9,7 @@ where a query's memory limit is 146 MB.
 | `CUBE` over joins; `DISTINCT ON` with one frequent key | The same rows, with the cache on | Both succeed. |
 | Nested `NOT IN` takes exponential time | Up to 60 levels over 20 rows | The plan still doubles at each level. 8 levels take 0.9 s, and more fail with `54001` in 0.1 s; with two columns, more than 5. |
 | `(a, b) NOT IN (subquery)` | 3M distinct pairs | `53200`, by the documented limit on a subquery's outer values |
-| Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 14 failed with `53200`, and one reached a timeout of 90 s. Three of the 14 were aggregations over large values, which hit the limit on long values instead of spilling. |
+| Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 14 failed with `53200`, and one reached a timeout of 90 s. Those statements were not kept. A new set of 45 found [aggregations that did not spill](bug-aggregation-of-long-values-does-not-spill.md); one kind remains. |
 | State that a session keeps | Thousands of `PREPARE` and `DECLARE` statements | Cursors are bounded. Prepared statements [were not](bug-prepared-statements-kill-gateway.md). |
 | Entries in flight to a follower; log replies | Tests | [Fixed](bug-large-entries-exhaust-log-heap.md), as is [their number](bug-many-tails-catch-up-at-once.md) |
 | The catalog grows with columns times versions | A table of 1,600 columns | [Reduced](bug-wide-table-fills-metadata-heap.md) |

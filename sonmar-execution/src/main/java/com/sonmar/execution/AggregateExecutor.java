@@ -46,6 +46,9 @@ final class AggregateExecutor {
     /** With more groups than this, the results of several passes are merged in bounded memory instead of sorted. */
     private static final long MAX_SORTED_GROUP_COUNT = 50_000;
 
+    /** The same holds for groups that take more than this fraction of the memory limit. */
+    private static final double MAX_SORTED_LIMIT_FRACTION = 1.0 / 16;
+
     private final PipelineRunner runner;
     private final EvaluationContext context;
     private final MemoryBudget budget;
@@ -130,7 +133,14 @@ final class AggregateExecutor {
         if (runner.estimateSourceRowCount(passes.getFirst()) > MAX_SORTED_GROUP_COUNT) {
             return mergePasses(passes, keyCount, resultIndexes);
         }
-        List<Batch> results = Transforms.mapList(passes, this::collectGroups);
+        List<Batch> results = new ArrayList<>();
+        for (PipelineRelation pass : passes) {
+            Batch groups = tryCollectGroups(pass, keyCount);
+            if (groups == null) {
+                return mergePasses(passes, keyCount, resultIndexes);
+            }
+            results.add(groups);
+        }
         return PipelineRelation.of(
                 new Batch(
                         concatenatePasses(Transforms.mapList(results, Batch::columns), keyCount, resultIndexes),
@@ -225,6 +235,14 @@ final class AggregateExecutor {
         return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
+    /** Returns null if the rows are too large to sort in memory. Without keys they are one group, which must fit. */
+    private @Nullable Batch tryCollectGroups(PipelineRelation groups, int keyCount) {
+        return keyCount == 0
+                ? collectGroups(groups)
+                : runner.tryCollectRows(
+                        groups, sizeInBytes -> sizeInBytes <= MAX_SORTED_LIMIT_FRACTION * budget.getLimitBytes());
+    }
+
     private FragmentOutput.PartialAggregate createPartialAggregate(
             Pipeline branch,
             List<Expression> keys,
@@ -302,7 +320,10 @@ final class AggregateExecutor {
         if (distinctCalls.size() == calls.size()) {
             return groups;
         }
-        if (!keys.isEmpty() && runner.estimateSourceRowCount(valueCounts) > MAX_SORTED_GROUP_COUNT) {
+        Batch sortedCounts = !keys.isEmpty() && runner.estimateSourceRowCount(valueCounts) > MAX_SORTED_GROUP_COUNT
+                ? null
+                : tryCollectGroups(valueCounts, keys.size());
+        if (sortedCounts == null) {
             List<AggregateCall> callsInPassOrder = calls.stream()
                     .sorted(Comparator.comparing(AggregateExecutor::isOrderedSet))
                     .toList();
@@ -311,7 +332,6 @@ final class AggregateExecutor {
             return mergePasses(
                     List.of(groups, percentiles), keys.size(), Transforms.mapList(calls, callsInPassOrder::indexOf));
         }
-        Batch sortedCounts = collectGroups(valueCounts);
         Batch sortedGroups = collectGroups(groups);
         List<Vector> columns = new ArrayList<>(sortedGroups.columns());
         for (int index = 0; index < calls.size(); index++) {

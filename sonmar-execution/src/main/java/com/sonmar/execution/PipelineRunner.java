@@ -33,6 +33,7 @@ import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -219,14 +220,20 @@ final class PipelineRunner {
     /** Returns all rows of {@code relation} in its order, or null if they are too large to broadcast. */
     @Nullable
     Batch tryCollectRows(PipelineRelation relation) {
+        // A join that builds these rows holds a second copy.
+        return tryCollectRows(
+                relation,
+                sizeInBytes ->
+                        2 * sizeInBytes <= buildQuota.getMaxBroadcastBytes() && buildQuota.tryReserve(sizeInBytes));
+    }
+
+    /** Returns all rows of {@code relation} in its order, or null unless {@code acceptsBytes} holds for their size. */
+    @Nullable
+    Batch tryCollectRows(PipelineRelation relation, LongPredicate acceptsBytes) {
         RowLayout layout = RowLayout.create(relation);
         try (SpillBuffer rows = new SpillBuffer(budget)) {
             readRows(relation, layout::getExpressions, rows::addRows);
-            long sizeInBytes = rows.getSizeInBytes();
-            // A join that builds these rows holds a second copy.
-            return 2 * sizeInBytes <= buildQuota.getMaxBroadcastBytes() && buildQuota.tryReserve(sizeInBytes)
-                    ? collectRows(new BufferedRelation(layout, rows))
-                    : null;
+            return acceptsBytes.test(rows.getSizeInBytes()) ? collectRows(new BufferedRelation(layout, rows)) : null;
         }
     }
 

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose results are small, or whose operators can spill, succeed with a limit far below their input. */
 class SpillingQueryTest {
@@ -22,6 +24,8 @@ class SpillingQueryTest {
         cluster.execute(
                 "CREATE TABLE stores (store_id int PRIMARY KEY, region text)",
                 "INSERT INTO stores SELECT i, 'region ' || i % 5 FROM generate_series(0, 199) i",
+                "CREATE TABLE documents (kind int PRIMARY KEY, body text)",
+                "INSERT INTO documents SELECT i, repeat(md5(i::text), 5000) FROM generate_series(0, 2) i",
                 "CREATE TABLE sales (id bigint, store_id int, order_id bigint, customer bigint, note text)");
         for (int start = 0; start < 400_000; start += 100_000) {
             cluster.execute("""
@@ -54,6 +58,41 @@ class SpillingQueryTest {
     void returnsAllRows(String expectedCount, String query) throws SQLException {
         assertThat(cluster.queryRows("SELECT count(note) FROM (" + query + ") q"))
                 .containsExactly(List.of(expectedCount));
+    }
+
+    /** Many groups share a long value, which a dictionary holds once in their partial states. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1000 | SELECT id, max(body) AS body FROM sales JOIN documents ON kind = id % 3 WHERE id < 1000 GROUP BY id
+            1000 | SELECT id, body FROM sales JOIN documents ON kind = id % 3 WHERE id < 1000 GROUP BY id, body
+            1003 | SELECT id, body FROM sales JOIN documents ON kind = id % 3 WHERE id < 1000 GROUP BY CUBE (id, body)
+            """)
+    void mergesGroupsWithLongValues(long expectedCount, String query) throws SQLException {
+        assertThat(cluster.queryRows("SELECT sum(length(body)) FROM (" + query + ") q"))
+                .containsExactly(List.of(Long.toString(expectedCount * 160_000)));
+    }
+
+    /** The groups are few enough to be sorted in memory, but too large. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY body) AS body, 1 AS n FROM source GROUP BY id",
+                "SELECT max(body) AS body, count(DISTINCT kind) AS n FROM source GROUP BY id"
+            })
+    void combinesPassesWithLongValues(String query) throws SQLException {
+        assertThat(cluster.queryRows("""
+                        WITH source AS (SELECT id, kind, body FROM sales JOIN documents ON kind = id %% 3 WHERE id < 1000)
+                        SELECT sum(n * length(body)) FROM (%s) q""".formatted(query))).containsExactly(List.of("160000000"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an aggregation computes its arguments for a whole batch",
+            withExceptions = SQLException.class)
+    void aggregatesLongValuesComputedFromShortOnes() throws SQLException {
+        assertThat(cluster.queryRows("""
+                        SELECT sum(length(body))
+                        FROM (SELECT max(repeat(md5(id::text), 31250)) AS body FROM generate_series(1, 300) id GROUP BY id) q""")).containsExactly(List.of("300000000"));
     }
 
     @Test

@@ -49,6 +49,10 @@ public final class SpillingGroupTable {
 
     /** Thread-safe. The other methods are called after the last merge. */
     public void mergeStates(Batch states) {
+        Batches.splitWideDictionaries(states, this::mergeSlice);
+    }
+
+    private void mergeSlice(Batch states) {
         if (!isPartitioned() && mergeIntoWhole(states)) {
             return;
         }

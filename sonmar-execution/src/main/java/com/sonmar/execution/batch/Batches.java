@@ -3,7 +3,6 @@ package com.sonmar.execution.batch;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.BinaryVector;
-import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.LongVector;
@@ -14,6 +13,7 @@ import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on batches that only the executor needs. */
@@ -115,14 +115,34 @@ public final class Batches {
         return size;
     }
 
-    /** Returns whether some dictionary has long entries, so that copying the rows may take far more than the batch does. */
-    public static boolean hasWideDictionary(Batch batch) {
+    /**
+     * Passes {@code batch} to {@code consumer} in slices whose copies stay within the {@link GrowthLimit}. If a dictionary has
+     * long entries, a copy of all rows may take far more than the batch does.
+     */
+    public static void splitWideDictionaries(Batch batch, Consumer<Batch> consumer) {
+        List<DictionaryVector> wideColumns = new ArrayList<>();
         for (Vector column : batch.columns()) {
-            if (column instanceof DictionaryVector(BytesVector entries, var _, var _, int _)
-                    && entries.getSizeInBytes() > GrowthLimit.MAX_ROW_GROWTH_BYTES * entries.size()) {
-                return true;
+            if (column instanceof DictionaryVector strings
+                    && strings.dictionary().getSizeInBytes()
+                            > GrowthLimit.MAX_ROW_GROWTH_BYTES
+                                    * strings.dictionary().size()) {
+                wideColumns.add(strings);
             }
         }
-        return false;
+        int start = 0;
+        long sliceBytes = 0;
+        for (int row = 0; !wideColumns.isEmpty() && row < batch.rowCount(); row++) {
+            long rowBytes = 0;
+            for (DictionaryVector column : wideColumns) {
+                rowBytes += column.getEnd(row) - column.getStart(row);
+            }
+            if (row > start && sliceBytes + rowBytes > GrowthLimit.MAX_GROWTH_BYTES) {
+                consumer.accept(batch.slice(start, row));
+                start = row;
+                sliceBytes = 0;
+            }
+            sliceBytes += rowBytes;
+        }
+        consumer.accept(start == 0 ? batch : batch.slice(start, batch.rowCount()));
     }
 }

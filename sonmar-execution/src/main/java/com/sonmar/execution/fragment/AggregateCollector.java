@@ -2,7 +2,6 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
@@ -65,13 +64,7 @@ final class AggregateCollector implements OutputCollector {
     public Consumer<Batch> createSink() {
         Sink sink = new Sink();
         sinks.add(sink);
-        return batch -> {
-            if (Batches.hasWideDictionary(batch)) {
-                Batches.splitBySize(batch, GrowthLimit.MAX_GROWTH_BYTES).forEach(sink::addRows);
-            } else {
-                sink.addRows(batch);
-            }
-        };
+        return batch -> Batches.splitWideDictionaries(batch, sink::addRows);
     }
 
     @Override
