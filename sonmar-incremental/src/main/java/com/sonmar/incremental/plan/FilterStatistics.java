@@ -1,6 +1,5 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.common.schema.ValueRange;
 import com.sonmar.execution.fragment.Fragment;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +16,19 @@ public final class FilterStatistics {
     /** Two values of a column, such as sales and refunds, are usually different panels and not one panel's scopes. */
     private static final int MIN_VARYING_VALUE_COUNT = 3;
 
-    private volatile ConcurrentMap<Integer, Set<List<ValueRange>>> current = new ConcurrentHashMap<>();
-    private volatile Map<Integer, Set<List<ValueRange>>> previous = Map.of();
+    private volatile ConcurrentMap<Integer, Set<Integer>> current = new ConcurrentHashMap<>();
+    private volatile Map<Integer, Set<Integer>> previous = Map.of();
 
     public void recordFilters(Fragment fragment) {
         fragment.bounds().ranges().forEach((column, ranges) -> {
             if (!column.equals(fragment.table().timeColumn())
                     && !ranges.isEmpty()
                     && ranges.getFirst().low().equals(ranges.getFirst().high())) {
-                Set<List<ValueRange>> values = current.computeIfAbsent(column, _ -> ConcurrentHashMap.newKeySet());
+                Set<Integer> values = current.computeIfAbsent(column, _ -> ConcurrentHashMap.newKeySet());
                 if (values.size() < MAX_VALUE_COUNT) {
-                    values.add(List.of(ranges.getFirst(), ranges.getLast()));
+                    // No budget counts these sets, so they hold only hashes.
+                    values.add(2 * ranges.getFirst().low().hashCode()
+                            + ranges.getLast().high().hashCode());
                 }
             }
         });
