@@ -55,7 +55,9 @@ final class BoundedConsumer implements AutoCloseable {
     private static long sumHeaderBytes(Headers headers) {
         long byteCount = 0;
         for (Header header : headers) {
-            byteCount += header.key().length() + (header.value() == null ? 0 : header.value().length);
+            byteCount += RecordTruncator.HEADER_OVERHEAD_BYTES
+                    + header.key().length()
+                    + (header.value() == null ? 0 : header.value().length);
         }
         return byteCount;
     }

@@ -3,7 +3,9 @@ package com.sonmar.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
 import com.sonmar.common.error.SqlState;
+import java.io.ByteArrayInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,12 +29,19 @@ import org.apache.kafka.common.utils.Crc32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces each oversized record of a fetch by the prefixes of its key and value, and a header that marks it. It decompresses a
- * batch as a stream, whereas the consumer allocates each record's declared size. Not thread-safe.
+ * Replaces each oversized record of a fetch by the prefixes of its key and value, and a header that marks it. It also removes
+ * large headers, which no source reads. It decompresses a batch as a stream, whereas the consumer allocates each record's declared
+ * size, and several objects for each header. Not thread-safe.
  */
 final class RecordTruncator {
     /** Every attempt of a batch must reject the same records, so this does not depend on the heap. */
     static final int MAX_RECORD_BYTES = 64 << 20;
+
+    /** The heap of a header's objects in the consumer, without its key and value. */
+    static final int HEADER_OVERHEAD_BYTES = 160;
+
+    /** A record loses its headers if they would take more heap. */
+    private static final int MAX_HEADER_HEAP_BYTES = 8 << 10;
 
     private static final String SIZE_HEADER = "sonmar.truncated-record-size";
 
@@ -46,7 +55,7 @@ final class RecordTruncator {
         }
     }
 
-    /** Returns {@code records} itself if none of them is oversized. */
+    /** Returns {@code records} itself if none of them is oversized or has large headers. */
     MemoryRecords truncateRecords(MemoryRecords records) {
         try {
             Set<Long> oversizedBatchOffsets = new HashSet<>();
@@ -78,16 +87,15 @@ final class RecordTruncator {
 
     /** The consumer reports a batch with a wrong checksum before it decompresses it. */
     private boolean hasOversizedRecord(DefaultRecordBatch batch) throws IOException {
-        if (!(batch.isCompressed() || batch.sizeInBytes() > MAX_RECORD_BYTES) || !batch.isValid()) {
+        if (!batch.isValid()) {
             return false;
         }
         try (InputStream input = batch.recordInputStream(buffers)) {
             for (int index = batch.countOrNull(); index > 0; index--) {
                 int recordBytes = ByteUtils.readVarint(input);
-                if (recordBytes > MAX_RECORD_BYTES) {
+                if (recordBytes > MAX_RECORD_BYTES || findLargeHeaders(input, recordBytes) >= 0) {
                     return true;
                 }
-                input.skipNBytes(recordBytes);
             }
         }
         return false;
@@ -106,8 +114,7 @@ final class RecordTruncator {
                 if (recordBytes > MAX_RECORD_BYTES) {
                     writeTruncatedRecord(record, recordBytes, compressor);
                 } else {
-                    ByteUtils.writeVarint(recordBytes, compressor);
-                    record.transferTo(compressor);
+                    copyWithoutLargeHeaders(record, recordBytes, compressor);
                 }
             }
         }
@@ -116,6 +123,36 @@ final class RecordTruncator {
         result.putInt(Records.SIZE_OFFSET, result.limit() - Records.LOG_OVERHEAD);
         return result.putInt(
                 DefaultRecordBatch.CRC_OFFSET, (int) Crc32C.compute(result, checksumEnd, result.limit() - checksumEnd));
+    }
+
+    /** Reads a record, and returns the position of its header count, or -1 if it may keep its headers. */
+    private static int findLargeHeaders(InputStream input, int recordBytes) throws IOException {
+        CountingInputStream record = new CountingInputStream(input);
+        // The attributes, the timestamp, the offset, the key and the value come first.
+        record.skipNBytes(1);
+        ByteUtils.readVarlong(record);
+        ByteUtils.readVarint(record);
+        record.skipNBytes(ByteUtils.readVarint(record));
+        record.skipNBytes(ByteUtils.readVarint(record));
+        int position = (int) record.getCount();
+        long headerCount = ByteUtils.readVarint(record);
+        long headerBytes = recordBytes - record.getCount();
+        record.skipNBytes(headerBytes);
+        return headerBytes + HEADER_OVERHEAD_BYTES * headerCount > MAX_HEADER_HEAP_BYTES ? position : -1;
+    }
+
+    private static void copyWithoutLargeHeaders(InputStream record, int recordBytes, DataOutputStream output)
+            throws IOException {
+        byte[] body = new byte[recordBytes];
+        ByteStreams.readFully(record, body);
+        int countPosition = findLargeHeaders(new ByteArrayInputStream(body), recordBytes);
+        int length = recordBytes;
+        if (countPosition >= 0) {
+            body[countPosition] = 0;
+            length = countPosition + 1;
+        }
+        ByteUtils.writeVarint(length, output);
+        output.write(body, 0, length);
     }
 
     /** Each prefix has one byte more than the error table stores, so that it reports the truncation. */

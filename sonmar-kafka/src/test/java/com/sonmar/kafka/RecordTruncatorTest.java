@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
@@ -46,6 +49,29 @@ class RecordTruncatorTest {
         assertThat(truncated.valueSize()).isEqualTo(ErrorTable.MAX_VALUE_BYTES + 1);
         assertThat(records).map(SimpleRecord::new).containsOnly(SMALL);
         assertThat(truncator.truncateRecords(result)).isSameAs(result);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void removesOnlyLargeHeaders(CompressionType type) {
+        Header[] emptyHeaders =
+                Collections.nCopies(1000, new RecordHeader("", null)).toArray(Header[]::new);
+        Header[] longHeaders = {new RecordHeader("trace", new byte[100_000])};
+        SimpleRecord traced =
+                new SimpleRecord(6, null, new byte[] {4}, new Header[] {new RecordHeader("trace", new byte[100])});
+
+        MemoryRecords result = truncator.truncateRecords(createBatch(
+                type,
+                10,
+                new SimpleRecord(SMALL.timestamp(), SMALL.key(), SMALL.value(), emptyHeaders),
+                traced,
+                new SimpleRecord(7, (byte[]) null, null, longHeaders)));
+
+        assertThat(result.batches()).allMatch(MutableRecordBatch::isValid);
+        assertThat(result.records()).map(Record::offset).containsExactly(10L, 11L, 12L);
+        assertThat(result.records())
+                .map(SimpleRecord::new)
+                .containsExactly(SMALL, traced, new SimpleRecord(7, (byte[]) null, null));
     }
 
     private static MemoryRecords createBatch(CompressionType type, long baseOffset, SimpleRecord... records) {

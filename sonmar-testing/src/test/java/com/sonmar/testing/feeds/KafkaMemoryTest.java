@@ -54,6 +54,23 @@ class KafkaMemoryTest extends KafkaFixture {
                 .isEqualTo("1 54000 t");
     }
 
+    /** Each header has two bytes in the record, and over 50 in the consumer. */
+    @Test
+    void aRecordWithMillionsOfEmptyHeadersLoads() throws Exception {
+        broker.createTopic("headers", 1);
+        List<Header> headers = Collections.nCopies(12_000_000, new RecordHeader("", new byte[0]));
+        try (var producer = broker.createProducer(Map.of("compression.type", "zstd", "max.request.size", 30 << 20))) {
+            producer.send(new ProducerRecord<>("headers", 0, "key", "{\"id\": 1}", headers))
+                    .get();
+        }
+        broker.sendValues("headers", 0, "{\"id\": 2}");
+        cluster.execute("CREATE TABLE headers (id bigint)");
+        createSource("headers", "");
+
+        waitForRecords("headers", 2);
+        assertThat(queryText("SELECT id FROM headers ORDER BY id")).isEqualTo("1; 2");
+    }
+
     @Test
     void anUncompressedBatchBeyondAQuarterOfTheHeapIsReported() throws Exception {
         broker.getAdmin()
