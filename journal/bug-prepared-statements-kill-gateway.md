@@ -8,6 +8,6 @@
   or fail with `53200`. A large unnamed one that has been bound is removed at the Sync, if such texts fill a sixteenth. A session keeps only its last plan's tables.
 - **Also fixed:** A rebuilt statement took the session's current time zone for its `timestamptz` literals, instead of that of its preparation.
 - **Rejected:** Reserving the estimated size of each tree, which would refuse the statement caches of a large pool.
-- **What remains:** A large unnamed statement that is never bound, and the parameters of open portals, are in no budget.
+- **Fixed later:** [Unbound statements and the parameters of portals](bug-bound-parameters-kill-gateway.md) were in no budget.
 - **Cost:** Under memory pressure a statement is parsed again, and a second Bind to a large unnamed statement after a Sync can fail with `26000`. Not measured.
 - **Test:** `GatewayHeapTest`: `keepsMorePreparedStatementsThanTheirPlansFit`, `refusesPreparedTextsThatExceedTheirMemory` and `idleConnectionsDoNotRetainTheirLargeQueries`.

@@ -3,12 +3,14 @@ package com.sonmar.pgwire;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +18,12 @@ import java.util.stream.IntStream;
 /** Converts the parameter types of Parse messages and the values of Bind messages. */
 final class BindParameters {
     private static final int UNSPECIFIED_OID = 0;
+
+    /** The heap for parsing one-character elements, for each byte of an array's text. */
+    private static final int HEAP_BYTES_PER_ARRAY_BYTE = 64;
+
+    /** Its holders wait for nothing else. */
+    private static final HeapLimiter ARRAY_LIMITER = new HeapLimiter("array parameters", 0.125, Duration.ofMinutes(2));
 
     private BindParameters() {}
 
@@ -58,7 +66,8 @@ final class BindParameters {
                 continue;
             }
             byte[] bytes = body.readBytes(length);
-            try {
+            boolean isLargeArray = type.elementType() != null && length > MessageMemory.MAX_UNRESERVED_BYTES;
+            try (var _ = isLargeArray ? ARRAY_LIMITER.reserveBytes((long) HEAP_BYTES_PER_ARRAY_BYTE * length) : null) {
                 values.add(
                         formats.isBinary(index) ? BinaryFormat.parse(type, bytes) : parseText(textFormat, type, bytes));
             } catch (SonmarException e) {

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -251,7 +252,9 @@ final class Connection implements Client {
         try {
             cancellation.startOperation(session.getStatementTimeout());
             throwIfTerminated();
-            try (var _ = reader.reserveBodyMemory(maxMessageBytes)) {
+            IntConsumer largeBodyListener =
+                    type == 'B' ? length -> handler.admitLargeBind(length, reader.peekByte() == 0) : _ -> {};
+            try (var _ = reader.reserveBodyMemory(maxMessageBytes, largeBodyListener)) {
                 dispatchMessage(type, handler);
             }
         } catch (ConnectionLostException e) {

@@ -16,7 +16,7 @@ public final class MessageMemory {
 
     /** Returns a watchdog for the reading of a message that has a reservation. */
     public static StallWatchdog watchMessage() {
-        return new StallWatchdog(LIMITER);
+        return new StallWatchdog(() -> LIMITER.hasWaiters() || PortalMemory.hasWaiters());
     }
 
     /** Waits until a message of {@code byteCount} may be read. */

@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Splits the client's byte stream into messages. A body that the caller does not read is skipped. A failed socket or
@@ -49,11 +50,17 @@ final class MessageReader {
         remainingBodyBytes = length - Integer.BYTES;
     }
 
-    /** Waits until the heap has room for the body, unless {@link #readBody} will refuse it for exceeding {@code maxBytes}. */
-    HeapLimiter.Reservation reserveBodyMemory(int maxBytes) {
+    /**
+     * Waits until the heap has room for the body, unless {@link #readBody} will refuse it for exceeding {@code maxBytes}.
+     * Before that, {@code largeBodyListener} gets the length of a large body, and may wait too.
+     */
+    HeapLimiter.Reservation reserveBodyMemory(int maxBytes, IntConsumer largeBodyListener) {
         if (remainingBodyBytes > MessageMemory.MAX_UNRESERVED_BYTES) {
             // The session must not wait while it holds memory for earlier messages.
             beforeSocketRead.run();
+            if (remainingBodyBytes <= maxBytes) {
+                largeBodyListener.accept(remainingBodyBytes);
+            }
         }
         return MessageMemory.reserveForMessage(remainingBodyBytes > maxBytes ? 0 : remainingBodyBytes);
     }
@@ -97,6 +104,12 @@ final class MessageReader {
         position += count;
         remainingBodyBytes -= count;
         return count;
+    }
+
+    /** Returns the next byte without consuming it. */
+    int peekByte() {
+        fillBuffer();
+        return buffer[position] & 0xff;
     }
 
     private int readByte() {

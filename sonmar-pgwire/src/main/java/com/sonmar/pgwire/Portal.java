@@ -8,14 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values. The first Execute message starts it, and later ones continue its rows. */
 final class Portal implements AutoCloseable {
-    private final Prepared prepared;
-    private final List<Value> parameters;
+    private final PortalMemory memory;
     private final Formats resultFormats;
     private final long savepointId;
+    private Prepared prepared;
+    private List<Value> parameters;
     private @Nullable RowSender rowSender;
     private boolean started;
 
-    Portal(Prepared prepared, List<Value> parameters, Formats resultFormats, long savepointId) {
+    Portal(Prepared prepared, List<Value> parameters, Formats resultFormats, long savepointId, PortalMemory memory) {
+        this.memory = memory;
         this.savepointId = savepointId;
         this.prepared = prepared;
         this.parameters = parameters;
@@ -35,13 +37,43 @@ final class Portal implements AutoCloseable {
         return resultFormats;
     }
 
-    /** Returns the parameters for the portal's only execution. */
-    List<Value> startExecution(String portalName) {
+    List<Value> getParameters() {
+        return parameters;
+    }
+
+    boolean hasQueuedReservation() {
+        return memory.hasQueuedReservation();
+    }
+
+    /** Returns the statement for the portal's only execution, or null for an empty query. */
+    @Nullable
+    SessionStatement startExecution(String portalName) {
         if (started) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("portal \"%s\" cannot be run", portalName);
         }
-        started = true;
-        return parameters;
+        started = prepared.statement() != null;
+        return prepared.statement();
+    }
+
+    /** Drops the statement and its parameters unless rows remain, since a portal stays open until its transaction ends. */
+    void endExecution() {
+        if (rowSender == null || rowSender.isClosed()) {
+            String sql = prepared.sql();
+            prepared = new Prepared(
+                    sql.substring(0, Math.min(sql.length(), SessionActivity.MAX_QUERY_LENGTH)),
+                    null,
+                    prepared.description(),
+                    prepared.parameterOids());
+            parameters = List.of();
+            memory.close();
+        } else {
+            markIdle();
+        }
+    }
+
+    /** Call it when the portal stays open for as long as its client chooses. */
+    void markIdle() {
+        memory.markIdle();
     }
 
     /** Keeps the result set, which must still have the types that the client was told. */
@@ -61,6 +93,7 @@ final class Portal implements AutoCloseable {
 
     @Override
     public void close() {
+        memory.close();
         if (rowSender != null) {
             rowSender.close();
         }

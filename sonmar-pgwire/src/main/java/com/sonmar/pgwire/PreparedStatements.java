@@ -21,8 +21,11 @@ public final class PreparedStatements {
     private static final HeapLimiter UNNAMED_LIMITER = new HeapLimiter("unnamed statements", 0.0625, Duration.ZERO);
 
     private final Map<String, Prepared> statements = new HashMap<>();
-    private final Map<String, HeapLimiter.Reservation> reservations = new HashMap<>();
+    private final Map<String, SharedReservation> reservations = new HashMap<>();
     private boolean isUnnamedBound;
+
+    /** Whether the unnamed statement is large, and {@link #trimUnnamedStatement} has yet to decide whether to keep it. */
+    private boolean isUnnamedPending;
 
     /** The result of a Parse message; {@code statement} is null for an empty query. */
     public record Prepared(
@@ -41,6 +44,13 @@ public final class PreparedStatements {
         }
         if (name.isEmpty()) {
             isUnnamedBound = false;
+            isUnnamedPending = statement.sql().length() > MessageMemory.MAX_UNRESERVED_BYTES;
+            if (isUnnamedPending) {
+                replaceReservation(
+                        name,
+                        PortalMemory.reserveImmediately(
+                                estimateBytes(statement, false) + PortalMemory.estimateTextBytes(statement.sql())));
+            }
         } else if (!tryReserveMemory(NAMED_LIMITER, name, estimateBytes(statement, !holdsText(statement.sql())))) {
             throw SqlState.OUT_OF_MEMORY.toException(
                     "the prepared statements of this gateway's sessions fill their %d bytes of heap; deallocate some",
@@ -55,14 +65,18 @@ public final class PreparedStatements {
         return getStatement(name);
     }
 
+    /** Keeps a statement's memory reserved for a portal, which may outlive it. Returns null if it has no reservation. */
+    HeapLimiter.@Nullable Reservation shareReservation(String name) {
+        return reservations.get(name) instanceof SharedReservation reservation ? reservation.addReference() : null;
+    }
+
     /** Call it at a Sync. It removes a large unnamed statement that has been used, if the heap has no room to keep it. */
     void trimUnnamedStatement() {
-        if (isUnnamedBound
-                && statements.get("") instanceof Prepared statement
-                && statement.sql().length() > MessageMemory.MAX_UNRESERVED_BYTES
-                && !reservations.containsKey("")
-                && !tryReserveMemory(UNNAMED_LIMITER, "", estimateBytes(statement, true))) {
-            removeStatement("");
+        if (isUnnamedBound && isUnnamedPending && statements.get("") instanceof Prepared statement) {
+            isUnnamedPending = false;
+            if (!tryReserveMemory(UNNAMED_LIMITER, "", estimateBytes(statement, true))) {
+                removeStatement("");
+            }
         }
     }
 
@@ -88,9 +102,15 @@ public final class PreparedStatements {
     private boolean tryReserveMemory(HeapLimiter limiter, String name, long byteCount) {
         HeapLimiter.Reservation reservation = limiter.tryReserveBytes(byteCount);
         if (reservation != null) {
-            reservations.put(name, reservation);
+            replaceReservation(name, reservation);
         }
         return reservation != null;
+    }
+
+    private void replaceReservation(String name, HeapLimiter.Reservation reservation) {
+        if (reservations.put(name, new SharedReservation(reservation)) instanceof SharedReservation previous) {
+            previous.close();
+        }
     }
 
     /** The PREPARE statements of one message share its text, which the first of them has reserved. */

@@ -1,8 +1,11 @@
 package com.sonmar.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.PreparedStatements.Prepared;
@@ -31,6 +34,9 @@ final class QueryHandler implements AutoCloseable {
     private final Map<String, Portal> portals = new HashMap<>();
     /** The statements whose ParseComplete is in the held output. */
     private final List<String> heldStatementNames = new ArrayList<>();
+
+    /** The memory of the Bind message that is being served, until its portal takes it. */
+    private PortalMemory bindMemory = new PortalMemory();
 
     QueryHandler(
             Session session,
@@ -98,9 +104,20 @@ final class QueryHandler implements AutoCloseable {
         writer.writeEmptyMessage('1');
     }
 
+    /** Waits until the parameters of a Bind message of {@code byteCount} fit, unless others may be waiting for this session. */
+    void admitLargeBind(int byteCount, boolean isUnnamedPortal) {
+        if (isUnnamedPortal) {
+            closePortal("");
+        }
+        if (!session.hasBufferedWrites() && portals.values().stream().noneMatch(Portal::hasQueuedReservation)) {
+            bindMemory.waitForBytes(byteCount);
+        }
+    }
+
     void bindPortal(MessageBody body) {
         String portalName = body.readString();
-        Prepared prepared = statements.bindStatement(body.readString());
+        String statementName = body.readString();
+        Prepared prepared = statements.bindStatement(statementName);
         List<Value> parameters =
                 BindParameters.readValues(body, prepared.description().parameterTypes(), session.getTimeZone());
         Formats resultFormats = Formats.read(body);
@@ -116,10 +133,20 @@ final class QueryHandler implements AutoCloseable {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a session can have at most %d open portals", MAX_PORTAL_COUNT);
         }
-        if (portals.putIfAbsent(portalName, new Portal(prepared, parameters, resultFormats, session.getSavepointId()))
-                != null) {
+        if (portals.containsKey(portalName)) {
             throw SqlState.DUPLICATE_CURSOR.toException("portal \"%s\" already exists", portalName);
         }
+        long byteCount = PortalMemory.estimateBytes(parameters);
+        if (statements.shareReservation(statementName) instanceof HeapLimiter.Reservation reservation) {
+            bindMemory.addReservation(reservation);
+        } else if (!portalName.isEmpty()) {
+            byteCount += PortalMemory.estimateTextBytes(prepared.sql());
+        }
+        if (!portalName.isEmpty() || byteCount > MessageMemory.MAX_UNRESERVED_BYTES) {
+            bindMemory.reserveTotal(byteCount);
+        }
+        portals.put(portalName, new Portal(prepared, parameters, resultFormats, session.getSavepointId(), bindMemory));
+        bindMemory = new PortalMemory();
         writer.writeEmptyMessage('2');
     }
 
@@ -151,6 +178,7 @@ final class QueryHandler implements AutoCloseable {
         }
         try {
             runPortal(name, portal, maxRows);
+            portal.endExecution();
         } catch (RuntimeException | StackOverflowError e) {
             // Its client discards the rows of a failed Execute, so another one would skip them.
             closePortal(name);
@@ -159,16 +187,17 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private void runPortal(String name, Portal portal, int maxRows) {
-        SessionStatement statement = portal.getPrepared().statement();
-        if (statement == null) {
+        RowSender sender = portal.getRowSender();
+        SessionStatement statement = sender == null ? portal.startExecution(name) : null;
+        if (sender == null && statement == null) {
             writer.writeEmptyMessage('I');
             return;
         }
         activity.startQuery(portal.getPrepared().sql());
-        RowSender sender = portal.getRowSender();
         if (sender != null) {
             commitWriteGroup();
-        } else if (executeStatement(statement, portal.startExecution(name)) instanceof StatementResult.Rows rows) {
+        } else if (executeStatement(requireNonNull(statement), portal.getParameters())
+                instanceof StatementResult.Rows rows) {
             sender = portal.openRows(rows, session.getTimeZone());
         } else {
             return;
@@ -201,10 +230,12 @@ final class QueryHandler implements AutoCloseable {
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
         }
+        portals.values().forEach(Portal::markIdle);
     }
 
     /** Undoes all that an error invalidates, before the error is sent. */
     void abort(SonmarException error) {
+        bindMemory.close();
         writer.discardHeldOutput();
         heldStatementNames.forEach(statements::removeStatement);
         heldStatementNames.clear();
@@ -214,6 +245,7 @@ final class QueryHandler implements AutoCloseable {
 
     @Override
     public void close() {
+        bindMemory.close();
         statements.removeAll();
         closePortals();
     }

@@ -1,27 +1,31 @@
 package com.sonmar.pgwire;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.ByteOutput;
 import com.sonmar.functions.format.TextFormat;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** Encodes a result set as DataRow messages, straight from its vectors into the connection's buffer. */
 final class RowSender implements AutoCloseable {
     private static final Batch EMPTY_BATCH = new Batch(List.of(), 0);
 
-    private final StatementResult.Rows rows;
+    private final LongFunction<String> tagFormatter;
     private final TextFormat textFormat;
     private final DataType[] types;
     private final boolean[] binaryFlags;
+    private BatchStream batches;
     private Batch batch = EMPTY_BATCH;
     private int nextRow;
     private boolean closed;
 
     RowSender(StatementResult.Rows rows, Formats formats, String timeZone) {
-        this.rows = rows;
+        tagFormatter = rows.tagFormatter();
+        batches = rows.batches();
         textFormat = new TextFormat(timeZone);
         types = rows.columns().stream().map(ResultColumn::type).toArray(DataType[]::new);
         binaryFlags = new boolean[types.length];
@@ -46,7 +50,11 @@ final class RowSender implements AutoCloseable {
                 readBatch();
             }
         }
-        writer.writeCommandComplete(rows.tagFormatter().apply(rowCount));
+        writer.writeCommandComplete(tagFormatter.apply(rowCount));
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     @Override
@@ -54,12 +62,14 @@ final class RowSender implements AutoCloseable {
         if (!closed) {
             closed = true;
             batch = EMPTY_BATCH;
-            rows.batches().close();
+            batches.close();
+            // The stream may retain its plan and parameters.
+            batches = BatchStream.of(List.of());
         }
     }
 
     private void readBatch() {
-        Batch next = rows.batches().readNext();
+        Batch next = batches.readNext();
         if (next == null) {
             close();
         } else {

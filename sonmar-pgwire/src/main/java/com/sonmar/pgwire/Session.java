@@ -22,6 +22,9 @@ public interface Session extends AutoCloseable {
 
     boolean hasWriteGroup();
 
+    /** Returns whether a write group or a transaction block may hold memory for which other sessions' writes wait. */
+    boolean hasBufferedWrites();
+
     /** Called when the connection must send the group's provisional tags. The commit then fails unless they hold. */
     void reportWriteGroup();
 

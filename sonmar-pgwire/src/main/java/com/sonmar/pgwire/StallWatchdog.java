@@ -1,10 +1,10 @@
 package com.sonmar.pgwire;
 
-import com.sonmar.common.memory.HeapLimiter;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Interrupts the thread that created it, which closes the socket that it reads, if its client stops in the middle of a message
@@ -18,8 +18,8 @@ public final class StallWatchdog implements AutoCloseable {
     private volatile boolean hasProgress;
     private boolean isClosed;
 
-    StallWatchdog(HeapLimiter limiter) {
-        timer = Thread.startVirtualThread(() -> watchProgress(limiter));
+    StallWatchdog(BooleanSupplier hasWaiters) {
+        timer = Thread.startVirtualThread(() -> watchProgress(hasWaiters));
     }
 
     /** Reads {@code input} up to its end or {@code maxLength}. */
@@ -43,12 +43,12 @@ public final class StallWatchdog implements AutoCloseable {
         timer.interrupt();
     }
 
-    private void watchProgress(HeapLimiter limiter) {
+    private void watchProgress(BooleanSupplier hasWaiters) {
         try {
             while (true) {
                 hasProgress = false;
                 Thread.sleep(STALL_TIMEOUT);
-                if (!hasProgress && limiter.hasWaiters()) {
+                if (!hasProgress && hasWaiters.getAsBoolean()) {
                     interruptReader();
                 }
             }

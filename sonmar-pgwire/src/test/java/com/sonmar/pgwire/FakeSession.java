@@ -94,6 +94,11 @@ final class FakeSession implements Session {
     }
 
     @Override
+    public boolean hasBufferedWrites() {
+        return hasWriteGroup();
+    }
+
+    @Override
     public void reportWriteGroup() {
         reportedCount = bufferedValues.size();
     }

@@ -35,6 +35,7 @@ final class ArrayText {
             if (!element.region(index, body.length()).lookingAt()) {
                 throw createMalformedError(text);
             }
+            ArrayLimit.checkElementCount(elements.size() + 1);
             String plain = element.group("plain");
             elements.add(
                     "null".equalsIgnoreCase(plain)

@@ -160,6 +160,7 @@ public final class BinaryFormat {
         for (int i = 0; i < elementCount; i++) {
             int length = input.getInt();
             check(length >= -1 && length <= input.remaining(), type, "invalid element length " + length);
+            ArrayLimit.checkElementCount(i + 1);
             elements.add(length < 0 ? null : readValue(elementType, ByteBuffer.wrap(readBytes(input, length))));
         }
         return elements;

@@ -1,8 +1,10 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.pgwire.PortalMemory;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.SessionStatement.Description;
 import com.sonmar.pgwire.StatementResult;
@@ -10,7 +12,7 @@ import com.sonmar.sql.statement.Command;
 import java.util.List;
 
 /** DECLARE CURSOR, whose parameters are those of {@code query}. */
-record DeclareStatement(GatewaySession session, Command.DeclareCursor command, PlannedStatement query)
+record DeclareStatement(GatewaySession session, Command.DeclareCursor command, PlannedStatement query, String sql)
         implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
@@ -32,8 +34,19 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "WITH HOLD is not supported in a REPEATABLE READ transaction");
         }
-        transaction.getCursors().openCursor(command.name(), command.withHold(), () ->
-                (StatementResult.Rows) query.execute(parameters));
+        transaction.getCursors().openCursor(command.name(), command.withHold(), () -> startQuery(parameters));
         return new StatementResult.Completion("DECLARE CURSOR");
+    }
+
+    /** The stream retains the text and the parameters until it is closed. */
+    private StatementResult.Rows startQuery(List<Value> parameters) {
+        StatementResult.Rows rows = (StatementResult.Rows) query.execute(parameters);
+        try {
+            HeapLimiter.Reservation memory = PortalMemory.reserveForCursor(sql, parameters);
+            return new StatementResult.Rows(rows.columns(), rows.batches().onClose(memory::close), rows.tagFormatter());
+        } catch (RuntimeException e) {
+            rows.batches().close();
+            throw e;
+        }
     }
 }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.security.Permissions;
@@ -97,6 +98,10 @@ public final class GatewaySession implements Session {
         statementMemory.reserveForText(sql);
     }
 
+    void reserveParameterMemory(String sql, List<Value> parameters) {
+        statementMemory.reserveForParameters(sql, parameters);
+    }
+
     /** Returns the executable form of {@code statement}, which is the only one of {@code sql}. */
     public SessionStatement createStatement(Statement statement, String sql) {
         return createStatement(statement, sql, () -> SqlParser.parse(sql).getFirst());
@@ -106,7 +111,7 @@ public final class GatewaySession implements Session {
     SessionStatement createStatement(Statement statement, String sql, Supplier<Statement> parser) {
         return switch (statement) {
             case Command.DeclareCursor declare ->
-                new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
+                new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql), sql);
             case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql, parser);
             case Command.Execute execute -> new ExecuteStatement(this, execute);
             case Command command -> new CommandStatement(this, command, sql);
@@ -122,6 +127,11 @@ public final class GatewaySession implements Session {
     @Override
     public boolean hasWriteGroup() {
         return transaction.hasWriteGroup();
+    }
+
+    @Override
+    public boolean hasBufferedWrites() {
+        return transaction.hasBufferedWrites();
     }
 
     @Override

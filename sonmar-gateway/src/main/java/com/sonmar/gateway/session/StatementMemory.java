@@ -1,7 +1,9 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.type.Value;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ final class StatementMemory {
     /** For a punctuation mark or an operator, and the literal or name beside it. */
     private static final int BYTES_PER_SYMBOL = 256;
 
+    private static final int MAX_UNRESERVED_ELEMENT_COUNT = 4096;
+    private static final int BYTES_PER_ELEMENT = 512;
+
     private static final HeapLimiter LIMITER = new HeapLimiter("large statements", 0.25, Duration.ofMinutes(2));
 
     private HeapLimiter.@Nullable Reservation reservation;
@@ -27,14 +32,29 @@ final class StatementMemory {
     /** Waits until {@code sql} may be parsed, planned and executed. */
     void reserveForText(String sql) {
         if (isLarge(sql) && !sql.equals(reservedSql)) {
-            releaseMemory();
-            long symbolCount = sql.chars()
-                    .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
-                    .count();
-            reservation =
-                    LIMITER.reserveBytes((long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount);
-            reservedSql = sql;
+            replaceReservation(sql, 0);
         }
+    }
+
+    /** Waits until {@code sql} may be executed with the arrays among {@code parameters}, which a plan expands like IN lists. */
+    void reserveForParameters(String sql, List<Value> parameters) {
+        long elementCount = 0;
+        for (Value parameter : parameters) {
+            elementCount += parameter.object() instanceof List<?> elements ? elements.size() : 0;
+        }
+        if (elementCount > MAX_UNRESERVED_ELEMENT_COUNT) {
+            replaceReservation(sql, BYTES_PER_ELEMENT * elementCount);
+        }
+    }
+
+    private void replaceReservation(String sql, long parameterBytes) {
+        releaseMemory();
+        long symbolCount = sql.chars()
+                .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
+                .count();
+        reservation = LIMITER.reserveBytes(
+                (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes);
+        reservedSql = sql;
     }
 
     void releaseMemory() {

@@ -100,6 +100,10 @@ final class Transaction {
         return !isInBlock() && !tagPrefixes.isEmpty();
     }
 
+    boolean hasBufferedWrites() {
+        return writes != null;
+    }
+
     boolean hasDeferredWrites() {
         return deferredWrites.hasWrites();
     }

@@ -17,12 +17,19 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -35,6 +42,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GatewayHeapTest {
     private static final int CLIENT_COUNT = 16;
     private static final int ROW_COUNT = 60_000;
+    private static final String LARGE_VALUE = "x".repeat(5_000_000);
+    private static final String PREFIX_QUERY = "SELECT left(?, i) FROM generate_series(1, 3) i";
+    private static final byte[] PARSE_LENGTH_QUERY =
+            WireClient.createMessage('P', "", "SELECT length($1::text)", (short) 0);
 
     private static TestCluster cluster;
 
@@ -135,6 +146,216 @@ class GatewayHeapTest {
         } finally {
             for (SqlClient client : clients) {
                 client.close();
+            }
+        }
+    }
+
+    @Test
+    void idleTransactionsDoNotRetainTheirLargeParameters() throws SQLException {
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < 90; index++) {
+                connections.add(cluster.openConnection());
+                connections.getLast().setAutoCommit(false);
+                assertThat(queryInteger(connections.getLast(), "SELECT length(?::text)", LARGE_VALUE))
+                        .isEqualTo(LARGE_VALUE.length());
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    /** The parameters of all clients exceed the heap. No client sends Execute until the gateway has stopped binding more. */
+    @Test
+    void servesConcurrentLargeParameters() {
+        byte[] bind = createLargeBind("");
+        AtomicInteger boundCount = new AtomicInteger();
+        CountDownLatch executeSignal = new CountDownLatch(1);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<String>> rows = IntStream.range(0, 90)
+                    .mapToObj(_ -> executor.submit(() -> {
+                        try (WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY)) {
+                            client.sendBytes(WireClient.STARTUP);
+                            client.sendBytes(PARSE_LENGTH_QUERY);
+                            client.sendBytes(bind);
+                            client.sendBytes(WireClient.createMessage('H'));
+                            client.readUntil('2');
+                            boundCount.incrementAndGet();
+                            executeSignal.await();
+                            return executeUnnamedPortal(client);
+                        }
+                    }))
+                    .toList();
+            for (int lastCount = -1; lastCount != boundCount.get(); Futures.sleep(Duration.ofSeconds(2))) {
+                lastCount = boundCount.get();
+            }
+            executeSignal.countDown();
+
+            assertThat(rows).map(Futures::getResult).allMatch(row -> row.endsWith("5000000"));
+        }
+    }
+
+    @Test
+    void refusesUnexecutedPortalsThatExceedTheirMemory() throws IOException {
+        try (WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY)) {
+            client.sendBytes(WireClient.STARTUP);
+            client.sendBytes(PARSE_LENGTH_QUERY);
+            for (int index = 0; index < 90; index++) {
+                client.sendBytes(createLargeBind("portal_" + index));
+            }
+            client.sendBytes(WireClient.createMessage('S'));
+
+            assertThat(client.readUntil('E')).asString(StandardCharsets.UTF_8).contains("C53200");
+        }
+    }
+
+    @Test
+    void refusesPortalsOfClosedStatementsThatExceedTheirMemory() throws IOException {
+        short zero = 0;
+        byte[] parse = WireClient.createMessage('P', "large", "SELECT length('" + LARGE_VALUE + "')", zero);
+        try (WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY)) {
+            client.sendBytes(WireClient.STARTUP);
+            for (int index = 0; index < 90; index++) {
+                client.sendBytes(parse);
+                client.sendBytes(WireClient.createMessage('B', "portal_" + index, "large", zero, zero, zero));
+                client.sendBytes(WireClient.createMessage('C', "Slarge"));
+            }
+            client.sendBytes(WireClient.createMessage('S'));
+
+            assertThat(client.readUntil('E')).asString(StandardCharsets.UTF_8).contains("C53200");
+        }
+    }
+
+    @Test
+    void refusesCursorsWhoseParametersExceedTheirMemory() throws SQLException {
+        try (Connection connection = cluster.openConnection()) {
+            connection.setAutoCommit(false);
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 90; index++) {
+                            declareLargeCursor(connection, "cursor_" + index);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+            connection.rollback();
+
+            declareLargeCursor(connection, "after_rollback");
+            connection.rollback();
+        }
+    }
+
+    @Test
+    void servesConcurrentLargeArrayParameters() throws SQLException {
+        cluster.execute("CREATE TABLE members (id int)", "INSERT INTO members VALUES (-1), (4), (5)");
+        String ids = IntStream.range(0, 200_000)
+                .mapToObj(id -> Integer.toString(2 * id))
+                .collect(Collectors.joining(",", "{", "}"));
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> counts = IntStream.range(0, CLIENT_COUNT)
+                    .mapToObj(_ -> executor.submit(
+                            () -> queryInteger("SELECT count(*) FROM members WHERE id = ANY (?::int[])", ids)))
+                    .toList();
+
+            assertThat(counts).map(Futures::getResult).containsOnly(1);
+        }
+    }
+
+    @Test
+    void refusesArrayWhoseElementsExceedTheHeap() {
+        assertThatThrownBy(() -> queryInteger("SELECT cardinality(?::text[])", "{" + "a,".repeat(10_000_000) + "a}"))
+                .hasFieldOrPropertyWithValue("SQLState", "53200");
+    }
+
+    /** One thread uses all connections, so none of them may wait for the memory of another. */
+    @Test
+    void suspendedPortalsDoNotBlockOtherSessions() throws SQLException {
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < 12; index++) {
+                connections.add(cluster.openConnection());
+                connections.getLast().setAutoCommit(false);
+                PreparedStatement statement = connections.getLast().prepareStatement(PREFIX_QUERY);
+                statement.setFetchSize(1);
+                statement.setString(1, LARGE_VALUE);
+                assertThat(statement.executeQuery().next()).isTrue();
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.rollback();
+                connection.close();
+            }
+        }
+    }
+
+    /** The first statement can still be executed after later ones have been refused. */
+    @Test
+    void refusesUnexecutedUnnamedStatementsThatExceedTheirMemory() throws IOException {
+        short zero = 0;
+        byte[] parse = WireClient.createMessage('P', "", "SELECT length('" + LARGE_VALUE + "')", zero);
+        List<WireClient> clients = new ArrayList<>();
+        try {
+            for (int index = 0; index < 90; index++) {
+                WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY);
+                clients.add(client);
+                client.sendBytes(WireClient.STARTUP);
+                client.readUntil('Z');
+                client.sendBytes(parse);
+                client.sendBytes(WireClient.createMessage('S'));
+                if (index == 89) {
+                    assertThat(client.readUntil('E'))
+                            .asString(StandardCharsets.UTF_8)
+                            .contains("C53200");
+                }
+                client.readUntil('Z');
+            }
+            WireClient first = clients.getFirst();
+            first.sendBytes(WireClient.createMessage('B', "", "", zero, zero, zero));
+
+            assertThat(executeUnnamedPortal(first)).endsWith("5000000");
+            for (WireClient client : clients) {
+                // The gateway releases a session's memory before it closes the socket.
+                client.readToEnd();
+            }
+        } finally {
+            for (WireClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
+    private static void declareLargeCursor(Connection connection, String name) throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement("DECLARE " + name + " CURSOR FOR " + PREFIX_QUERY)) {
+            statement.setString(1, LARGE_VALUE);
+            statement.execute();
+        }
+    }
+
+    private static byte[] createLargeBind(String portalName) {
+        byte[] value = LARGE_VALUE.getBytes(StandardCharsets.UTF_8);
+        return WireClient.createMessage('B', portalName, "", (short) 0, (short) 1, value.length, value, (short) 0);
+    }
+
+    /** Returns the body of the first DataRow message. */
+    private static String executeUnnamedPortal(WireClient client) throws IOException {
+        client.sendBytes(WireClient.createMessage('E', "", 0));
+        client.sendBytes(WireClient.createMessage('S'));
+        return new String(client.readUntil('D'), StandardCharsets.UTF_8);
+    }
+
+    private static int queryInteger(String sql, String parameter) throws SQLException {
+        try (Connection connection = cluster.openConnection()) {
+            return queryInteger(connection, sql, parameter);
+        }
+    }
+
+    private static int queryInteger(Connection connection, String sql, String parameter) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, parameter, Types.OTHER);
+            try (ResultSet rows = statement.executeQuery()) {
+                assertThat(rows.next()).isTrue();
+                return rows.getInt(1);
             }
         }
     }
