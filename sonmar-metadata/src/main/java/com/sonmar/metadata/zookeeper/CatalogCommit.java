@@ -108,6 +108,7 @@ final class CatalogCommit {
             unconfirmed = null;
         }
         List<Op> operations = new ArrayList<>();
+        List<Op> loggedChanges = new ArrayList<>();
         VersionCounter counter = VersionCounter.readAtVersion(zooKeeper, latest.getVersion());
         CatalogHistory proposed = history;
         for (CatalogEdit edit : createEdits.apply(latest)) {
@@ -115,10 +116,11 @@ final class CatalogCommit {
             CatalogChange change =
                     new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
             operations.addAll(counter.incrementVersion());
-            // Each tiering round repeats its table's definition. A content change is also logged, so its limit is the
-            // plain size.
-            byte[] data = isContentChange ? Znodes.encode(change) : Znodes.encodeCompressed(change);
-            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), data));
+            String path = Znodes.getPath(Znodes.CATALOG, version);
+            operations.add(Znodes.createPersistent(path, Znodes.encodeCompressed(change)));
+            if (isContentChange) {
+                loggedChanges.add(Znodes.createPersistent(path, Znodes.encode(change)));
+            }
             proposed = proposed.withChange(change);
             if (edit.object() instanceof SavedCut cut
                     && latest.getSavedCuts().stream().noneMatch(cut::isSameCut)) {
@@ -127,6 +129,8 @@ final class CatalogCommit {
         }
         operations.addAll(conditions);
         Znodes.checkTransactionSize(operations);
+        // The log's copy of a content change is not compressed.
+        Znodes.checkTransactionSize(loggedChanges);
         CatalogHistory earlierAttempt = unconfirmed;
         unconfirmed = proposed;
         unconfirmedVersion = latest.getVersion() + 1;

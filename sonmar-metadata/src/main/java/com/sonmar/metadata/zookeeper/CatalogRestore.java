@@ -50,7 +50,7 @@ final class CatalogRestore {
         for (CatalogBackup.Version version : backup.versions()) {
             zooKeeper.multi(List.of(Znodes.createPersistent(
                     Znodes.getPath(Znodes.CATALOG, version.number()),
-                    Znodes.encode(new CatalogChange(COMMIT_ID, version.contentVersion(), version.edit())))));
+                    Znodes.encodeCompressed(new CatalogChange(COMMIT_ID, version.contentVersion(), version.edit())))));
         }
         long version = backup.getVersion();
         List<Op> operations = new ArrayList<>(List.of(

@@ -23,6 +23,7 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long history behind an old pin stays within ZooKeeper's size limits for a node, a request and a reply. */
 class CatalogGrowthTest extends SingleServerTest {
@@ -78,28 +79,68 @@ class CatalogGrowthTest extends SingleServerTest {
         ZooKeeperMetadataClient client = ensemble.connect("tiering");
         CatalogStore store = client.getCatalogStore();
         TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
-        List<Column> columns = IntStream.rangeClosed(1, 1600)
-                .mapToObj(id -> new Column(id, "measurement_" + id, DataType.BIGINT, true))
-                .toList();
+        List<Column> columns = createWideColumns();
         long tableId = store.createTable(
                         new TableDefinition(0, "wide", columns, List.of(), 4, List.of(), null), POSITIONS)
                 .getVersion();
 
         store.commitArchive(tableId, _ -> true, null, createPointer(1), lease, false);
 
-        ZooKeeper zooKeeper = client.getSession().getZooKeeper();
-        int createdBytes =
-                zooKeeper.exists(Znodes.getPath(Znodes.CATALOG, tableId), false).getDataLength();
-        assertThat(zooKeeper
-                        .exists(Znodes.getPath(Znodes.CATALOG, tableId + 1), false)
-                        .getDataLength())
-                .isLessThan(createdBytes / 8);
+        assertThat(getStoredBytes(tableId + 1))
+                .isLessThan(Znodes.encode(store.readLatest().getTable(tableId)).length / 8);
         CatalogStore reader = ensemble.connect("reader").getCatalogStore();
         TableEntry committed = reader.readLatest().getTable(tableId);
         assertThat(committed.archive()).isEqualTo(createPointer(1));
         assertThat(committed.definition().columns()).isEqualTo(columns);
         assertThat(committed.definition())
                 .isSameAs(reader.getVersion(tableId).getTable(tableId).definition());
+    }
+
+    @Test
+    void truncateCompressesAndSharesWideColumns() throws Exception {
+        long tableId = createAndTruncateWideTable();
+
+        CatalogStore reader = ensemble.connect("reader").getCatalogStore();
+        TableDefinition created = reader.getVersion(tableId).getTable(tableId).definition();
+        TableDefinition truncated = reader.readLatest().getTable(tableId).definition();
+        assertThat(getStoredBytes(tableId + 1)).isLessThan(Znodes.encode(created).length / 8);
+        assertThat(truncated).isEqualTo(created.withTruncateVersion(tableId + 1));
+        assertThat(truncated.columns().getLast()).isSameAs(created.columns().getLast());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each catalog version stores its table's whole definition",
+            withExceptions = AssertionError.class)
+    void sizeOfAVersionIsIndependentOfUnchangedColumns() throws Exception {
+        assertThat(getStoredBytes(createAndTruncateWideTable() + 1)).isLessThan(2048);
+    }
+
+    private long createAndTruncateWideTable() throws Exception {
+        CatalogStore store = ensemble.connect("gateway").getCatalogStore();
+        long tableId = store.createTable(
+                        new TableDefinition(0, "wide", createWideColumns(), List.of(), 4, List.of(), null), POSITIONS)
+                .getVersion();
+        store.editCatalog(catalog -> {
+            TableEntry table = catalog.getTable(tableId);
+            return List.of(
+                    CatalogEdit.forTable(table.withDefinition(table.definition().withTruncateVersion(tableId + 1))));
+        });
+        return tableId;
+    }
+
+    private int getStoredBytes(long version) throws Exception {
+        return ensemble.connect("inspector")
+                .getSession()
+                .getZooKeeper()
+                .exists(Znodes.getPath(Znodes.CATALOG, version), false)
+                .getDataLength();
+    }
+
+    private static List<Column> createWideColumns() {
+        return IntStream.rangeClosed(1, 1600)
+                .mapToObj(id -> new Column(id, "measurement_" + id, DataType.BIGINT, true))
+                .toList();
     }
 
     @Test

@@ -1,0 +1,9 @@
+# Repeated DDL on a wide table ended the metadata nodes
+
+- **Found by:** the tester of the operator's tools, which is a model.
+- **How it showed:** With `--heap 5GiB`, about 170 `TRUNCATE` statements on a table of 1,600 columns ended two metadata nodes with `OutOfMemoryError`.
+  After about 520 the cluster no longer started.
+- **Cause:** The [fix for tiering commits](bug-wide-table-fills-metadata-heap.md) left content changes uncompressed, at 160 kB each. Their definitions differ, so readers shared nothing.
+- **Fix:** Every catalog change is compressed, also by a restore, and decoded versions share equal columns. The tester's 1,000 statements pass.
+- **What remains:** Each version still holds the whole definition, which is a known issue. The number of statements that now exhausts a heap was not measured.
+- **Test:** `CatalogGrowthTest.truncateCompressesAndSharesWideColumns`, which fails without the fix.
