@@ -36,6 +36,14 @@ SELECT DISTINCT ON (channel) event_id, channel FROM events ORDER BY channel DESC
 SELECT DISTINCT ON (2, refunded) event_id, store_id FROM events ORDER BY refunded, 2, event_time DESC LIMIT 4
 SELECT DISTINCT ON (store_id) event_id FROM events ORDER BY store_id, refunded DESC, event_id
 SELECT DISTINCT ON (channel) event_id FROM events ORDER BY amount
+SELECT * FROM (SELECT DISTINCT ON (channel) channel, generate_series(1, event_id % 3) n FROM events ORDER BY channel, event_id DESC) t
+SELECT * FROM (SELECT DISTINCT ON (channel) channel, count(*) OVER (), unnest(ARRAY[1, 2]) + (SELECT 1) n FROM events ORDER BY channel, event_id) t
+SELECT * FROM (SELECT DISTINCT ON (channel) channel, generate_series(1, count(*)) n FROM events GROUP BY channel, store_id ORDER BY channel, store_id) t
+SELECT DISTINCT ON (channel) channel, generate_series(1, 3) n, unnest(ARRAY[4, 5, 6]) FROM events ORDER BY channel, n DESC
+SELECT count(*) FROM (SELECT DISTINCT ON (channel) generate_series(1, 3) FROM events) t
+SELECT count(*) FROM (SELECT DISTINCT ON (channel) generate_series(1, 3) FROM events ORDER BY channel LIMIT 5) t
+SELECT event_id::text AS channel FROM events ORDER BY channel COLLATE "C" DESC, event_id
+SELECT event_id, sum((SELECT 100 / (event_id % 2))) FILTER (WHERE event_id % 2 <> 0) OVER (ORDER BY event_id) FROM events
 SELECT store_id FROM events ORDER BY 1 FETCH FIRST 3 ROWS WITH TIES
 SELECT store_id FROM events ORDER BY 1 OFFSET 1 FETCH FIRST 0 ROWS WITH TIES
 SELECT store_id FROM events ORDER BY 1 OFFSET 1 FETCH FIRST ROW WITH TIES

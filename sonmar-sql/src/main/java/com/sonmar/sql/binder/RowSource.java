@@ -21,6 +21,7 @@ import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.binder.Placeholders.Subquery;
 import com.sonmar.sql.binder.Placeholders.SubqueryKind;
 import com.sonmar.sql.binder.Placeholders.WindowFunction;
+import com.sonmar.sql.syntax.QueryNode.SortItem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -103,6 +104,20 @@ final class RowSource {
         // Equal expressions stay equal, as ORDER BY after DISTINCT requires.
         Map<Expression, Expression> results = new HashMap<>();
         return Plans.rewriteAll(expressions, expression -> results.computeIfAbsent(expression, this::resolve));
+    }
+
+    /** Like {@link #resolveAll}, but leaves each expression that has a set-returning function to a later call of it. */
+    List<Expression> resolveAllExceptRowSets(List<Expression> expressions) {
+        resolveWindowFunctions(expressions);
+        return Plans.rewriteAll(
+                expressions,
+                expression -> placeholders.contains(expression, RowSet.class) ? expression : resolve(expression));
+    }
+
+    /** Keeps the first row for each value of {@code distinctKeys}. The keys are resolved. */
+    void selectFirstRows(List<Expression> distinctKeys, List<Expression> sortKeys, List<SortItem> orderBy) {
+        relation = QueryBinder.selectByRank(
+                relation, "row_number", distinctKeys, sortKeys, orderBy, new Constant(Value.ofBigint(1)));
     }
 
     /** Returns {@code expression} without subqueries, over the columns that {@link #getRelation} then has. */
@@ -191,8 +206,13 @@ final class RowSource {
             for (Expression call : calls) {
                 List<Expression> arguments = Expressions.getChildren(call);
                 WindowFunction function = (WindowFunction) Objects.requireNonNull(placeholders.find(call));
-                windowCalls.add(function.call()
-                        .rewriteExpressions(template -> resolve(Expressions.substituteColumns(template, arguments))));
+                WindowCall unresolved = function.call()
+                        .rewriteExpressions(template -> Expressions.substituteColumns(template, arguments));
+                Expression filter =
+                        Objects.requireNonNullElse(unresolved.function().filter(), Expressions.TRUE);
+                Expression guard = resolve(filter);
+                windowCalls.add(unresolved.rewriteExpressions(
+                        operand -> operand.equals(filter) ? guard : resolveIf(operand, List.of(guard))));
             }
             relation = relation.window(
                     keys.subList(0, first.partitionKeyCount()),

@@ -1,7 +1,6 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.algebra.Relation;
@@ -76,20 +75,22 @@ final class SelectBinder {
             rows.filter(grouping.rewrite(having));
             results = Plans.rewriteAll(results, grouping::rewrite);
         }
-        results = rows.resolveAll(results);
         int outputCount = list.names().size();
-        sortKeys = results.subList(outputCount, outputCount + sortKeys.size());
-        Relation relation = rows.getRelation();
+        int sortKeyCount = sortKeys.size();
         if (!distinctKeys.isEmpty()) {
-            relation = QueryBinder.selectByRank(
-                    relation,
-                    "row_number",
-                    results.subList(outputCount + sortKeys.size(), results.size()),
-                    sortKeys,
-                    orderBy,
-                    new Expression.Constant(Value.ofBigint(1)));
+            List<Expression> keys = results.subList(outputCount, results.size());
+            // With ORDER BY, PostgreSQL expands set-returning functions last, unless a key has one.
+            boolean expandsLast = !orderBy.isEmpty()
+                    && keys.stream().noneMatch(key -> placeholders.contains(key, Placeholders.RowSet.class));
+            results = expandsLast ? rows.resolveAllExceptRowSets(results) : rows.resolveAll(results);
+            rows.selectFirstRows(
+                    results.subList(outputCount + sortKeyCount, results.size()),
+                    results.subList(outputCount, outputCount + sortKeyCount),
+                    orderBy);
         }
-        BoundQuery query = new BoundQuery(relation, list.names(), results.subList(0, outputCount));
+        results = rows.resolveAll(results);
+        sortKeys = results.subList(outputCount, outputCount + sortKeyCount);
+        BoundQuery query = new BoundQuery(rows.getRelation(), list.names(), results.subList(0, outputCount));
         context.getHintedUnions().addSelect(select, sourceRows, from.scope(), query);
         return select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
     }
@@ -140,9 +141,12 @@ final class SelectBinder {
         QueryBinder.checkColumnCount(list.names().size());
     }
 
-    /** In ORDER BY, a label hides an input column of the same name. */
+    /** In ORDER BY, a label hides an input column of the same name, unless COLLATE follows. */
     private Expression bindSortKey(String construct, ExpressionNode node) {
-        return bindKey(Clause.ORDER_BY, node, list.findIndex(construct, node));
+        boolean isInputColumn = node instanceof ColumnName column
+                && column.isCollated()
+                && from.scope().findField(column) != null;
+        return bindKey(Clause.ORDER_BY, node, isInputColumn ? SelectList.NOT_FOUND : list.findIndex(construct, node));
     }
 
     /** In GROUP BY, an input column hides a label of the same name. */

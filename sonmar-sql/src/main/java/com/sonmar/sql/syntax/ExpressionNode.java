@@ -24,7 +24,13 @@ public sealed interface ExpressionNode {
     /** {@code $number}, from 1. */
     record ParameterMarker(int offset, int number) implements ExpressionNode {}
 
-    record ColumnName(int offset, @Nullable String qualifier, String name) implements ExpressionNode {}
+    /** {@code isCollated} marks a following COLLATE clause. */
+    record ColumnName(int offset, @Nullable String qualifier, String name, boolean isCollated)
+            implements ExpressionNode {
+        public ColumnName(int offset, @Nullable String qualifier, String name) {
+            this(offset, qualifier, name, false);
+        }
+    }
 
     record Star(int offset, @Nullable String qualifier) implements ExpressionNode {}
 
