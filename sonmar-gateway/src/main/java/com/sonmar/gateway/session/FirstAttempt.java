@@ -1,12 +1,15 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +57,20 @@ public record FirstAttempt(Catalog catalog, TableDefinition target, TableDefinit
         return currentTarget.withColumns(currentTarget.columns().stream()
                 .map(column -> column.withName(namesById.getOrDefault(column.id(), "\0" + column.name())))
                 .toList());
+    }
+
+    /** Returns whether a column of the target was added or dropped since the first attempt. */
+    boolean hasOtherColumnIds() {
+        return !Lists.transform(target.columns(), Column::id)
+                .equals(Lists.transform(currentTarget.columns(), Column::id));
+    }
+
+    /** Returns the first attempt's target with a further column, whose name no statement can have. */
+    TableDefinition addUnnamedColumn() {
+        List<Column> columns = new ArrayList<>(target.columns());
+        int columnId = columns.stream().mapToInt(Column::id).max().orElse(0) + 1;
+        columns.add(new Column(columnId, "\0", DataType.TEXT, true));
+        return target.withColumns(columns);
     }
 
     /** Returns the catalog with {@code definition} in place of the target's. */

@@ -3,6 +3,8 @@ package com.sonmar.gateway.session;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.WriteCommand;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.DataStatement;
@@ -12,6 +14,7 @@ import com.sonmar.sql.syntax.StatementNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Plans a retry with the catalog of its idempotency key's first attempt. The target has its current columns, under their former names, if the
@@ -51,7 +54,8 @@ record RetryPlanner(GatewaySession session) {
         Optional<BoundStatement> original = tryPlan(planner, first.createCatalog(first.target()));
         if (original.isEmpty()
                 || first.target().equals(first.currentTarget())
-                || needsFirstColumns(statement, original.get(), first)) {
+                || needsFirstColumns(statement, original.get(), first)
+                || (first.hasOtherColumnIds() && readsWholeRows(first, planner))) {
             return original;
         }
         return tryPlan(planner, first.createCatalog(first.restoreColumnNames())).or(() -> original);
@@ -69,6 +73,32 @@ record RetryPlanner(GatewaySession session) {
                                 .contains(first.target());
             default -> false;
         };
+    }
+
+    /** Returns whether the statement would read a column of its target that it cannot name, through {@code *} or a whole-row reference. */
+    private static boolean readsWholeRows(FirstAttempt first, Function<Catalog, BoundStatement> planner) {
+        TableDefinition extended = first.addUnnamedColumn();
+        int column = extended.columns().size() - 1;
+        return switch (tryPlan(planner, first.createCatalog(extended)).orElse(null)) {
+            case null -> true;
+            case BoundStatement.Update update -> usesColumn(new WriteCommand.Update(extended, update.source()), column);
+            case BoundStatement.Delete delete -> usesColumn(new WriteCommand.Delete(extended, delete.source()), column);
+            // The proposed row's columns follow those of the existing row.
+            case BoundStatement.Insert insert
+            when insert.onConflict() instanceof BoundStatement.OnConflict.DoUpdate update ->
+                Stream.concat(
+                                Stream.ofNullable(update.condition()),
+                                update.newRow().stream().limit(column))
+                        .map(Expressions::getReferencedColumns)
+                        .anyMatch(columns -> columns.get(column) || columns.get(2 * column + 1));
+            default -> false;
+        };
+    }
+
+    private static boolean usesColumn(WriteCommand command, int column) {
+        return command.listUsedColumns().stream()
+                .anyMatch(scan -> scan.table().id() == command.table().id()
+                        && scan.columns().contains(column));
     }
 
     private static boolean retainsColumns(List<Column> columns, List<Column> currentColumns) {

@@ -131,6 +131,25 @@ class AlteredRetryTest extends TwoSessionFixture {
         assertRows("target", "1:11:5");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE target SET audit = row_to_json(target)::text                                                  | ADD m int | {"id":1,"n":10,"audit":null}
+            UPDATE target SET audit = row_to_json(target)::text                                                  | DROP n    | {"id":1,"n":10,"audit":null}
+            UPDATE target SET audit = to_jsonb(target)::text                                                     | ADD m int | {"n": 10, "id": 1, "audit": null}
+            UPDATE target SET audit = (SELECT max(row_to_json(t)::text) FROM (TABLE target) t)                   | ADD m int | {"id":1,"n":10,"audit":null}
+            INSERT INTO target (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET audit = row_to_json(target)::text   | ADD m int | {"id":1,"n":10,"audit":null}
+            INSERT INTO target (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET audit = row_to_json(excluded)::text | ADD m int | {"id":1,"n":null,"audit":null}
+            """)
+    void wholeRowHasTheColumnsOfItsFirstAttempt(String write, String change, String expectedJson) throws SQLException {
+        first.execute("ALTER TABLE target ADD audit text; INSERT INTO target VALUES (1, 10)");
+        interruptBeforeAppend(SET_KEY + write);
+        second.execute("ALTER TABLE target " + change);
+
+        first.execute(SET_KEY + write);
+
+        assertRows("(SELECT audit FROM target) audits", expectedJson);
+    }
+
     @Test
     void retryReadsTheViewOfItsFirstAttempt() throws SQLException {
         String write = SET_KEY + "INSERT INTO target TABLE constants";
@@ -168,13 +187,5 @@ class AlteredRetryTest extends TwoSessionFixture {
     private long copyRow(String copy) throws SQLException, IOException {
         first.execute(SET_KEY);
         return first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader("1\t10\n"));
-    }
-
-    /** Registers the key of {@code write}, and fails its commit between two other writes. */
-    private void interruptBeforeAppend(String write) throws SQLException {
-        first.execute("CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
-        first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + write);
-        second.execute("DROP TABLE second_copy");
-        first.assertFails("40003", "COMMIT");
     }
 }

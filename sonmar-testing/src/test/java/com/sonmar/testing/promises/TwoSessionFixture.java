@@ -64,6 +64,14 @@ abstract class TwoSessionFixture {
                 .isEqualTo(expectedRows);
     }
 
+    /** Registers the key of {@code write}, and fails its commit between two other writes. */
+    final void interruptBeforeAppend(String write) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
+        first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + write);
+        second.execute("DROP TABLE second_copy");
+        first.assertFails("40003", "COMMIT");
+    }
+
     /** Imports one row into {@code table}, through a file in {@code directory}. */
     static void importRow(Path directory, String table, long id, long n) throws IOException {
         ParquetFileWriter writer = new ParquetFileWriter(
