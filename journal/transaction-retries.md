@@ -18,6 +18,14 @@ A write that depends on a write with a key is applied once too, and the evidence
 - Attempts can overlap. A conditional append succeeds only if its rows are unchanged since a cut, and after each new cut the write asks whether the later load has a part. So it never
   removes a row of that load. An attempt that finds another one's registration only at its commit fails with `40003`, and its retry succeeds.
 
+## Two cuts in one retry
+
+A write with a key keeps its first attempt's source rows and time, and the writes that run again read new ones. If they share an input, the result may be that of no single run: a sweep
+deletes the loaded rows, or a watermark passes rows that were not copied. `CutDependencies` finds such pairs from their inputs, whatever their kind of statement, and refuses the retry before its first append
+unless the difference is proven harmless: the common table has the same rows at both cuts, or the second write replaces no row that matters.
+
+Evaluating the other writes at the first attempt's cut was rejected: a second copy of a moved table would be stored twice. A dependency through the client stays invisible, such as a bound that it has queried and sends as a constant.
+
 ## What cannot be told apart
 
 | Requests | Choice |
@@ -25,7 +33,7 @@ A write that depends on a write with a key is applied once too, and the evidence
 | A retried script with a separate `DELETE` and a load; a late retry of the load after a deliberate `DELETE` | If the sessions of both attempts ran the same `DELETE` first, and rows are missing, the load fails with `0A000`. Otherwise it reports its count. |
 | The same with `TRUNCATE` | If the first attempt's session had truncated the table, the load belongs to the table's last `TRUNCATE`, and is stored again. It is never in the table twice. |
 | The same, if the load is an upload or has a connection of its own | The gateway sees exactly the requests of a late retry, which must not bring rows back. It reports its count. No fix exists: `TRUNCATE`, load, `TRUNCATE`, load on four connections is both histories, and one needs the rows while the other forbids them. |
-| An attempt died after the load, before or within a later `UPDATE` | The `UPDATE` has no identity, so the retry fails with `0A000`. A later `DELETE` just runs again. |
+| An attempt died after the load, before or within a later `UPDATE` | The `UPDATE` has no identity, so the retry fails with `0A000`. A later `DELETE` runs again, [unless its cut matters](#two-cuts-in-one-retry). |
 | Other statements precede a stored load, and change its rows | It is another request: `0A000`. `40003` was rejected, because clients repeat it forever. |
 
 ## Rejected

@@ -61,10 +61,12 @@ final class BufferedTransaction implements WriteTransaction {
     private final Table<Long, String, DeferredKey> deferredKeys = HashBasedTable.create();
 
     private final FollowingWriteGuard followingWriteGuard = new FollowingWriteGuard();
+    private final CutDependencies dependencies;
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
     private boolean isPreview;
+    private boolean hasCheckedDependencies;
 
     /** Whether a retry has skipped writes. That decision has seen all stages, so no stage repeats it. */
     private boolean hasSkippedWrites;
@@ -91,6 +93,7 @@ final class BufferedTransaction implements WriteTransaction {
     BufferedTransaction(WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         this.context = context;
         this.permit = permit;
+        dependencies = new CutDependencies(context);
         totalMemory = memory;
         this.memory = memory.createChild();
         memoryBySavepoint.put(0, this.memory);
@@ -113,9 +116,12 @@ final class BufferedTransaction implements WriteTransaction {
                     ? addChangeOfCopiedTable((RegisteredWrite) writes.get(copyIndex), command, options, cut)
                     : addCommand(command, options, cut);
             boolean isRegistered = writes.getLast() instanceof RegisteredWrite;
+            CutInputs inputs = CutInputs.analyzeCommand(command);
+            dependencies.recordWrite(
+                    writes.size() - 1, writes.getLast(), command, inputs, options.idempotencyKey(), cut);
             // The preview of a first attempt has no key.
             if (writes.size() > writeIndex && (isRegistered || options.idempotencyKey() == null)) {
-                getCoverage(command.table()).recordWrite(writeIndex, writes.getLast(), command, options);
+                getCoverage(command.table()).recordWrite(writeIndex, writes.getLast(), command, inputs, options);
             }
             for (TableDefinition source : command.listSourceTables()) {
                 sourceTableIds.add(source.id());
@@ -159,7 +165,8 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public void addSkipped(WriteCommand command, WriteOptions options, long rowCount) {
         writes.add(new SkippedWrite(rowCount));
-        getCoverage(command.table()).recordWrite(writes.size() - 1, writes.getLast(), command, options);
+        getCoverage(command.table())
+                .recordWrite(writes.size() - 1, writes.getLast(), command, CutInputs.analyzeCommand(command), options);
         storedTableIds.add(command.table().id());
     }
 
@@ -167,6 +174,10 @@ final class BufferedTransaction implements WriteTransaction {
     public Set<Integer> skipAppliedWrites(LongPredicate losesRows) {
         try {
             Set<Integer> skippedIndexes = RetriedMoves.selectSkippedWrites(coverageByTableId, losesRows, memory);
+            if (!hasCheckedDependencies) {
+                dependencies.checkWrites(skippedIndexes, getCountChange(true));
+                hasCheckedDependencies = true;
+            }
             for (int writeIndex : skippedIndexes) {
                 if (writeIndex < appendedWriteCount) {
                     throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
@@ -224,6 +235,7 @@ final class BufferedTransaction implements WriteTransaction {
         unstoredKeys.tailMap(savepoint).clear();
         writes.subList(savepoint, writes.size()).clear();
         coverageByTableId.values().forEach(coverage -> coverage.rollBackTo(savepoint));
+        dependencies.rollBackTo(savepoint);
         copyIndexesByTableId.values().removeIf(writeIndex -> writeIndex >= savepoint);
         for (BufferedRows rows : skippedRows.tailMap(savepoint).values()) {
             requireNonNull(rowsByTableId.put(rows.getTable().id(), rows)).rollBackTo(savepoint);
@@ -279,6 +291,7 @@ final class BufferedTransaction implements WriteTransaction {
         rowsByTableId.clear();
         coverageByTableId.clear();
         skippedRows.clear();
+        dependencies.rollBackTo(0);
         releaseCuts();
         totalMemory.close();
         permit.close();
@@ -486,7 +499,7 @@ final class BufferedTransaction implements WriteTransaction {
                 && last.acceptsRowsOf(table)) {
             write = last;
         } else {
-            write = new UnconditionalWrite(context, table, memory, outcome);
+            write = new UnconditionalWrite(context, table, memory, outcome, getBufferedRows(table), writes.size());
             addWrite(table, write);
         }
         long rowCount = source.produceRows(write::addRows);

@@ -92,13 +92,10 @@ final class ConditionalAppender {
             if (refused.isEmpty()) {
                 return rowCount;
             }
-            long nowNanos = System.nanoTime();
             if (result.conflicts().size() < pending.size() || pending.isEmpty()) {
-                progressNanos = nowNanos;
-            } else if (nowNanos - progressNanos > context.conflictTimeout().toNanos()) {
-                throw SqlState.SERIALIZATION_FAILURE.toException(
-                        "could not serialize access to table \"%s\": concurrent writes kept changing its rows for %d ms (%s)",
-                        table.name(), context.conflictTimeout().toMillis(), IngestSettings.CONFLICT_TIMEOUT.key());
+                progressNanos = System.nanoTime();
+            } else {
+                checkConflictTimeout(context, table, progressNanos);
             }
             pending.clear();
             groupsByAppend.clear();
@@ -127,11 +124,9 @@ final class ConditionalAppender {
         try (CutEvaluator cut = CutEvaluator.createRowReader(context, table)) {
             cut.checkTableLayout();
             evaluator.evaluateAgain(cut, allKeys, memory);
-            Duration reservationTimeout = RESERVATION_MARGIN
-                    .plusNanos(2 * (System.nanoTime() - startNanos))
-                    .multipliedBy(round);
+            KeyReservation reservation = createReservation(ownerId, startNanos, round);
             for (KeyGroup group : groups) {
-                addEvaluatedGroup(group, cut.getReadVersion(), new KeyReservation(ownerId, reservationTimeout));
+                addEvaluatedGroup(group, cut.getReadVersion(), reservation);
             }
         }
     }
@@ -161,6 +156,24 @@ final class ConditionalAppender {
                         version,
                         changedKeys.size() == 1 || group.identity() != null ? reservation : null),
                 () -> changedKeys);
+    }
+
+    /** Throws 40001 if {@code ingest.conflict-timeout} has passed since {@code progressNanos}. */
+    static void checkConflictTimeout(WriteContext context, TableDefinition table, long progressNanos) {
+        if (System.nanoTime() - progressNanos > context.conflictTimeout().toNanos()) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "could not serialize access to table \"%s\": concurrent writes kept changing its rows for %d ms (%s)",
+                    table.name(), context.conflictTimeout().toMillis(), IngestSettings.CONFLICT_TIMEOUT.key());
+        }
+    }
+
+    /** Returns a reservation that outlasts a repetition of the work since {@code startNanos}. */
+    static KeyReservation createReservation(long ownerId, long startNanos, int round) {
+        return new KeyReservation(
+                ownerId,
+                RESERVATION_MARGIN
+                        .plusNanos(2 * (System.nanoTime() - startNanos))
+                        .multipliedBy(round));
     }
 
     static Part createPart(TableDefinition table, int shard, List<PendingKey> keys) {

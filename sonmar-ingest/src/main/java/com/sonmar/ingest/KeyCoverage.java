@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * again they would follow that part, which is never stored twice. So the table's first key <em>covers</em> the UPDATE and DELETE
  * statements before it, and then also those after it. A retry skips the covered ones that are complete. Any other write that
  * would change the rows of a later, stored write is refused.
+ *
+ * <p>A key on the table's first write covers the statements after it only if they could otherwise {@linkplain CutDependencies read
+ * another cut} than that write, and only once they are known to be complete.
  */
 final class KeyCoverage {
     private final NavigableMap<Integer, Entry> entriesByWriteIndex = new TreeMap<>();
@@ -34,9 +37,14 @@ final class KeyCoverage {
 
     /** @param digest null unless the write is an UPDATE or DELETE without a key */
     private record Entry(
-            BufferedWrite write, @Nullable HashCode digest, boolean isDelete, List<TableDefinition> otherSources) {}
+            BufferedWrite write,
+            @Nullable HashCode digest,
+            boolean isDelete,
+            CutInputs inputs,
+            List<TableDefinition> otherSources) {}
 
-    void recordWrite(int writeIndex, BufferedWrite write, WriteCommand command, WriteOptions options) {
+    void recordWrite(
+            int writeIndex, BufferedWrite write, WriteCommand command, CutInputs inputs, WriteOptions options) {
         HashCode digest = (write instanceof ConditionalWrite || write instanceof SkippedWrite)
                         && options.statement() instanceof WriteOptions.Statement statement
                 ? statement.digest()
@@ -47,6 +55,7 @@ final class KeyCoverage {
                         write,
                         digest,
                         command instanceof WriteCommand.Delete,
+                        inputs,
                         command.listSourceTables().stream()
                                 .filter(source -> source.id() != command.table().id())
                                 .toList()));
@@ -72,11 +81,13 @@ final class KeyCoverage {
     Set<Integer> selectSkippedWrites(WriteMemoryPool.Reservation memory) {
         Set<Integer> skippedIndexes = new HashSet<>();
         Map.Entry<Integer, RegisteredWrite> covering = findCoveringWrite();
-        if (covering != null && covering.getValue().skipsPrecedingWrites()) {
+        if (covering != null
+                && (covering.getValue().skipsPrecedingWrites()
+                        || !covering.getValue().coversPrecedingWrites())) {
             if (isCommitted(covering)) {
                 skippedIndexes.addAll(entriesByWriteIndex.keySet());
                 skippedIndexes.removeAll(listKeyedWrites().keySet());
-            } else {
+            } else if (covering.getValue().coversPrecedingWrites()) {
                 skippedIndexes.addAll(
                         entriesByWriteIndex.headMap(covering.getKey()).keySet());
                 checkFollowingWrites(covering);
@@ -110,7 +121,18 @@ final class KeyCoverage {
 
     private Map.@Nullable Entry<Integer, RegisteredWrite> findCoveringWrite() {
         Map.Entry<Integer, RegisteredWrite> first = listKeyedWrites().firstEntry();
-        return first != null && first.getValue().coversPrecedingWrites() ? first : null;
+        return first != null
+                        && (first.getValue().coversPrecedingWrites() || sharesCutWithFollowingWrites(first.getKey()))
+                ? first
+                : null;
+    }
+
+    private boolean sharesCutWithFollowingWrites(int writeIndex) {
+        Map.Entry<Integer, Entry> first = entriesByWriteIndex.firstEntry();
+        return first.getKey() == writeIndex
+                && !first.getValue().inputs().isEmpty()
+                && entriesByWriteIndex.tailMap(writeIndex, false).values().stream()
+                        .anyMatch(entry -> entry.inputs().affectsRowSelection());
     }
 
     private NavigableMap<Integer, RegisteredWrite> listKeyedWrites() {

@@ -13,12 +13,14 @@ import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +47,13 @@ final class RegisteredWrite implements BufferedWrite {
     private @Nullable KeyRegistration registration;
 
     private boolean isRegistered;
+    private long @Nullable [] sortedKeyHashes;
 
     /** Whether other statements of the transaction were evaluated for the attempt that {@link #pinAttemptId} returned. */
     private boolean hasDependentWrites;
+
+    /** Whether an earlier write of the transaction has read the table as a source. */
+    private boolean isTargetCopied;
 
     /**
      * What the session changes in the table before this write.
@@ -147,6 +153,43 @@ final class RegisteredWrite implements BufferedWrite {
                 : registration.attempt().attemptId();
     }
 
+    /** Throws 40003, now or at the commit, if another attempt is the first of the key. */
+    void requireFirstAttempt() {
+        hasDependentWrites = true;
+        if (isRetry()) {
+            throw outcome.createOverlapError(getClientKey());
+        }
+    }
+
+    void markTargetCopied() {
+        isTargetCopied = true;
+    }
+
+    /** Throws 0A000 if this is a retry that must change rows as they were copied, and one has changed. No attempt can complete it. */
+    void checkCompletable(CountChange countChange) {
+        if (!isRetry() || findCheckedWrite(countChange) == null) {
+            return;
+        }
+        try {
+            CommitCheck.checkWrites(List.of(this), countChange);
+        } catch (SonmarException e) {
+            KeyRegistration registered = requireNonNull(registration);
+            // The change may be a part that an overlapping attempt has stored.
+            if (e.getState() != SqlState.SERIALIZATION_FAILURE
+                    || !(registered.attempt().layout() instanceof PartLayout layout)
+                    || remainder.partIndexes().stream()
+                            .map(findStoredParts(registered, layout)::get)
+                            .anyMatch(OptionalLong::isPresent)) {
+                throw e;
+            }
+            throw new SonmarException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "an interrupted attempt has read rows of table \"%s\" that have changed since, so this retry cannot complete its change of them; check the tables, and run the transaction with new keys"
+                            .formatted(table.name()),
+                    e);
+        }
+    }
+
     /** Returns whether earlier attempts are known to have stored all parts. */
     boolean isComplete() {
         return remainder.evaluation() == null;
@@ -201,12 +244,26 @@ final class RegisteredWrite implements BufferedWrite {
 
     /** Throws 40003 if another attempt may have stored one of {@code keys}, which a preceding write is about to change. */
     void checkNotStored(Set<RowKey> keys) {
-        KeyRegistration registered = requireNonNull(registration);
-        PartLayout layout = registered.attempt().layout();
-        if ((layout == null || findStoredParts(registered, layout).stream().anyMatch(OptionalLong::isPresent))
-                && writesAnyKey(keys)) {
+        if (isAnyPartStored() && writesAnyKey(keys)) {
             throw outcome.createOverlapError(getClientKey());
         }
+    }
+
+    /** Like {@link #checkNotStored}, for a preceding write that is known to share a key with this one. */
+    void checkNoPartStored() {
+        if (isAnyPartStored()) {
+            throw outcome.createOverlapError(getClientKey());
+        }
+    }
+
+    /** Returns whether a row of this write, stored or not, has the primary key hash of a row in {@code otherParts}. */
+    boolean sharesKeyWith(List<Part> otherParts) {
+        if (sortedKeyHashes == null) {
+            sortedKeyHashes =
+                    table.isKeyed() ? streamKeyHashes(listAllParts()).sorted().toArray() : new long[0];
+        }
+        long[] ownHashes = sortedKeyHashes;
+        return streamKeyHashes(otherParts).anyMatch(hash -> Arrays.binarySearch(ownHashes, hash) >= 0);
     }
 
     /** Throws 0A000 if the session has repeated a DELETE that precedes the first attempt too, and stored rows are missing. */
@@ -303,13 +360,12 @@ final class RegisteredWrite implements BufferedWrite {
     }
 
     /**
-     * A retry completes the write even if its row count changes, since every retry would otherwise fail alike. It never
+     * A retry completes the write even if its rows or their count change, since every retry would otherwise fail alike. It never
      * changes a newer row than the one that its transaction's other statements have read.
      */
     private CountChange selectCountChange(CountChange countChange) {
-        return countChange == CountChange.FAIL && !request.isOwn(requireNonNull(registration))
-                ? CountChange.ACCEPT
-                : countChange;
+        boolean needsUnchangedRows = countChange == CountChange.FAIL_IF_ROW_CHANGED && isTargetCopied;
+        return isRetry() && !needsUnchangedRows ? CountChange.ACCEPT : countChange;
     }
 
     private long appendRemainder(KeyRegistration registered, CountChange countChange) {
@@ -383,6 +439,17 @@ final class RegisteredWrite implements BufferedWrite {
         } catch (SonmarException e) {
             throw outcome.translateFailure(e);
         }
+    }
+
+    private static LongStream streamKeyHashes(List<Part> parts) {
+        return parts.stream().flatMapToLong(part -> Arrays.stream(part.keyHashes()));
+    }
+
+    /** Unlike {@link #hasStoredPart}, it asks the shards. */
+    private boolean isAnyPartStored() {
+        KeyRegistration registered = requireNonNull(registration);
+        PartLayout layout = registered.attempt().layout();
+        return layout == null || findStoredParts(registered, layout).stream().anyMatch(OptionalLong::isPresent);
     }
 
     private List<Part> listAllParts() {

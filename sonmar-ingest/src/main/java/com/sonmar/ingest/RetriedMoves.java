@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -57,19 +56,15 @@ final class RetriedMoves {
         if (copyCut == null) {
             return;
         }
-        try (CutEvaluator copied = CutEvaluator.createRowReader(context, table);
-                CutEvaluator current = CutEvaluator.createRowReader(context, table)) {
-            copied.setCut(copyCut);
-            for (Part part : change.getParts()) {
-                List<RowKey> keys = new ArrayList<>();
-                KeyChange.forEachChange(table, part.getChanges(), (key, _) -> keys.add(key));
-                copied.checkTableLayout();
-                Map<RowKey, HashCode> copiedDigests = readDigests(copied, keys);
-                if (!copiedDigests
-                        .entrySet()
-                        .containsAll(readDigests(current, keys).entrySet())) {
-                    throw createUncopiedRowsError(copy, table);
-                }
+        CutComparison comparison = new CutComparison(context);
+        for (Part part : change.getParts()) {
+            List<RowKey> keys = new ArrayList<>();
+            KeyChange.forEachChange(table, part.getChanges(), (key, _) -> keys.add(key));
+            if (!comparison
+                    .readDigests(table, copyCut, keys)
+                    .entrySet()
+                    .containsAll(comparison.readDigests(table, null, keys).entrySet())) {
+                throw createUncopiedRowsError(copy, table);
             }
         }
     }
@@ -78,20 +73,5 @@ final class RetriedMoves {
         return SqlState.FEATURE_NOT_SUPPORTED.toException(
                 "an earlier attempt with idempotency key \"%s\" has copied table \"%s\", so this statement could change rows that were not copied; check the table, and run the transaction with new keys",
                 copy.getClientKey(), table.name());
-    }
-
-    private static Map<RowKey, HashCode> readDigests(CutEvaluator cut, List<RowKey> keys) {
-        Map<RowKey, HashCode> digests = new HashMap<>();
-        try (WriteMemoryPool.Reservation memory =
-                cut.getContext().replayMemory().createReservation()) {
-            new StoredRowReader(cut)
-                    .forEachRowBatch(
-                            keys,
-                            keys,
-                            false,
-                            memory,
-                            (_, rows) -> rows.forEach((key, row) -> digests.put(key, row.computeDigest())));
-        }
-        return digests;
     }
 }

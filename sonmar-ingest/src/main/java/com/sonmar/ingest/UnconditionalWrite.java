@@ -11,10 +11,20 @@ final class UnconditionalWrite implements BufferedWrite {
     private final TableDefinition table;
     private final WriteOutcome outcome;
     private final PartBuilder parts;
+    private final BufferedRows buffered;
+    private final int writeIndex;
     private final List<Long> rowCounts = new ArrayList<>();
 
+    /** {@code buffered} has the transaction's rows of the table, among which this write has the index {@code writeIndex}. */
     UnconditionalWrite(
-            WriteContext context, TableDefinition table, WriteMemoryPool.Reservation memory, WriteOutcome outcome) {
+            WriteContext context,
+            TableDefinition table,
+            WriteMemoryPool.Reservation memory,
+            WriteOutcome outcome,
+            BufferedRows buffered,
+            int writeIndex) {
+        this.buffered = buffered;
+        this.writeIndex = writeIndex;
         this.context = context;
         this.table = table;
         this.outcome = outcome;
@@ -46,7 +56,18 @@ final class UnconditionalWrite implements BufferedWrite {
 
     @Override
     public List<Long> append(CountChange countChange) {
-        PartAppender.appendAll(context, table, PartAppender.Append.createAll(getParts(), null, null), outcome);
+        List<RegisteredWrite> laterWrites = buffered.listIdempotentWritesAfter(writeIndex).stream()
+                .filter(write -> !getParts().isEmpty() && write.sharesKeyWith(getParts()))
+                .toList();
+        if (laterWrites.isEmpty() && buffered.getDeferredKeys().isEmpty()) {
+            PartAppender.appendAll(context, table, PartAppender.Append.createAll(getParts(), null, null), outcome);
+        } else {
+            Runnable checkLaterWrites = () -> {
+                buffered.getDeferredKeys().forEach(DeferredKey::checkNotStored);
+                laterWrites.forEach(RegisteredWrite::checkNoPartStored);
+            };
+            new PrecedingRowsAppender(context, table, outcome, checkLaterWrites).appendParts(getParts());
+        }
         return rowCounts;
     }
 }

@@ -111,6 +111,41 @@ class TransactionRetryTest extends WriteFixture {
     }
 
     @Test
+    void lateCommitDoesNotInsertOverTheStoredLoad() {
+        try (WriteTransaction late = gateway.beginTransaction()) {
+            addDefaultsAndLoad(late);
+            commitTransaction(this::addDefaultsAndLoad);
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, late::commit);
+        }
+        assertThat(readCounters()).containsEntry(1L, 0L).containsEntry(100L, 7L);
+    }
+
+    @Test
+    void delayedAppendDoesNotInsertOverTheStoredLoad() {
+        runBeforeNextAppend(() -> commitTransaction(this::addDefaultsAndLoad));
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> commitTransaction(this::addDefaultsAndLoad));
+        assertThat(readCounters()).containsEntry(1L, 0L).containsEntry(100L, 7L);
+    }
+
+    @Test
+    void earlierStageDoesNotInsertOverTheStoredLoad() {
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            addDefaultsAndLoad(transaction);
+            transaction.deferWritesAfter(1);
+            runBeforeNextAppend(() -> commitTransaction(this::addDefaultsAndLoad));
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> transaction.commitStage(false));
+        }
+        assertThat(readCounters()).containsEntry(1L, 0L);
+    }
+
+    @Test
+    void insertBeforeALoadReplacesAConcurrentChange() {
+        runBeforeNextAppend(() -> gateway.execute(createInsert(COUNTERS, null, 1, 50, 100, 50), WITH_KEY));
+        commitTransaction(this::addDefaultsAndLoad);
+        assertThat(readCounters()).containsEntry(1L, 0L).containsEntry(100L, 7L);
+    }
+
+    @Test
     void overtakenAttemptDoesNotRepeatTheUpdateAfterItsReload() {
         gateway.execute(DELETE_ALL, NO_KEY);
         Consumer<WriteTransaction> writes = transaction -> {
@@ -212,6 +247,11 @@ class TransactionRetryTest extends WriteFixture {
 
     private void addReload(WriteTransaction transaction) {
         transaction.add(DELETE_ALL, createOptions("delete", null));
+        addLoad(transaction);
+    }
+
+    private void addDefaultsAndLoad(WriteTransaction transaction) {
+        transaction.add(createInsert(COUNTERS, null, 1, 7, 100, 7), NO_KEY);
         addLoad(transaction);
     }
 
