@@ -7,13 +7,11 @@
   until its transaction ended. An array takes up to 50 times its text while it is parsed, and more in a plan.
 - **Fix:**
   - A large Bind waits for its part of an eighth of the heap before it is read, and keeps that until its last row (`PortalMemory`). A finished portal drops its parameters.
-  - What a client can hold indefinitely reserves from a quarter of the heap without waiting: suspended or named portals, cursors and unbound statements. So does
-    a session with buffered writes, since the holders of the eighth may be waiting for its `ingest.memory`.
+  - What a client can hold indefinitely reserves from a quarter of the heap without waiting: suspended or named portals, cursors and unbound statements.
   - A portal shares its statement's reservation, because it can outlive the statement.
   - An array reserves memory while it is parsed, and like an `IN` list while its statement runs. It has at most one element for each 256 bytes of heap.
-- **Rejected:** One budget for which every session waits. A batch's next Bind would deadlock with the writes that wait for its commit.
-- **What remains:** Each connection may hold an unnamed statement and portal of 64 KiB outside the budgets. After a transaction's first write, the plans that
-  its writes derive from arrays are not reserved, for the same deadlock.
+- **Rejected:** One budget for which every session waits. An idle client would block the others, and a batch could [deadlock](bug-parallel-insert-transactions-deadlock.md).
+- **What remains:** Each connection may hold an unnamed statement and portal of 64 KiB outside the budgets.
 - **Cost:** Fewer statements with large parameters run at once. Once the quarter is full, further ones fail with `53200`. With `--heap 5GiB`, 60 to 150 concurrent
-  psycopg and asyncpg sessions with values of 2 to 5 MB succeeded, also in pipelines and transactions. In an earlier run, 6 of 90 transactions were refused.
+  psycopg and asyncpg sessions with values of 2 to 5 MB succeeded, also in pipelines and transactions.
 - **Test:** `GatewayHeapTest`, from `idleTransactionsDoNotRetainTheirLargeParameters` to `refusesUnexecutedUnnamedStatementsThatExceedTheirMemory`.

@@ -71,6 +71,11 @@ public final class LogWriteService implements WriteService {
     }
 
     @Override
+    public boolean ownsLargeRequest() {
+        return memory.ownsLargeRequest();
+    }
+
+    @Override
     public Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey) {
         return Optional.ofNullable(new IdempotentRequest(context.log(), table, idempotencyKey).findRegistration())
                 .map(registration -> registration.attempt().catalogVersion());

@@ -24,7 +24,7 @@ final class WriteMemoryPool {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition released = lock.newCondition();
     private long usedPoolBytes;
-    private @Nullable Reservation largeRequest;
+    private volatile @Nullable Reservation largeRequest;
 
     WriteMemoryPool(Settings settings) {
         this(settings, 5, 2);
@@ -54,10 +54,16 @@ final class WriteMemoryPool {
         return new Reservation(Runnable::run, null);
     }
 
+    /** Returns whether the calling thread has created the request that has left the shared pool. */
+    boolean ownsLargeRequest() {
+        return largeRequest instanceof Reservation request && request.owner.equals(Thread.currentThread());
+    }
+
     /** The memory of one request, or a part of it that can be released by itself. */
     final class Reservation implements AutoCloseable {
         private final Consumer<Runnable> waitRunner;
         private final @Nullable Reservation parent;
+        private final Thread owner = Thread.currentThread();
         private long heldBytes;
 
         private Reservation(Consumer<Runnable> waitRunner, @Nullable Reservation parent) {

@@ -11,6 +11,9 @@ public interface WriteService extends AutoCloseable {
     /** Starts an empty buffer of writes, for a transaction or for the statements of one pipelined batch. */
     WriteTransaction beginTransaction();
 
+    /** Returns whether the calling thread has begun the one transaction beyond {@code ingest.memory}, for which other writes may wait. */
+    boolean ownsLargeRequest();
+
     /** Returns the catalog version with which the first attempt of {@code idempotencyKey} was planned, if one is registered. */
     Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey);
 

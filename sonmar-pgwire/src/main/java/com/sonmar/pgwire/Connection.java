@@ -3,6 +3,7 @@ package com.sonmar.pgwire;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.pgwire.PgwireServer.CancelKey;
 import java.io.IOException;
@@ -49,6 +50,8 @@ final class Connection implements Client {
     private final PreparedStatements statements = new PreparedStatements();
     private final ActivityTracker activity = new ActivityTracker();
     private Runnable inputExhaustedListener = () -> {};
+    private Runnable outputFlushListener = () -> {};
+    private HeapLimiter.Reservation messageMemory = () -> {};
     /** Throws if the verifier that the client has matched is no longer its user's. */
     private Runnable verifierCheck = () -> {};
 
@@ -69,7 +72,7 @@ final class Connection implements Client {
         socket = newSocket;
         input = new ReadAheadInputStream(socket.getInputStream());
         reader = new MessageReader(input, cancellation, () -> inputExhaustedListener.run());
-        writer = new MessageWriter(socket.getOutputStream(), cancellation);
+        writer = new MessageWriter(socket.getOutputStream(), cancellation, () -> outputFlushListener.run());
     }
 
     /** Returns the start-up message, or null if the connection was a CancelRequest or has been refused. */
@@ -114,6 +117,10 @@ final class Connection implements Client {
             verifierCheck.run();
             activity.setUser(session.getUserId(), startup.user());
             inputExhaustedListener = session::onInputExhausted;
+            outputFlushListener = () -> {
+                messageMemory.markSuspended();
+                handler.onOutputFlush();
+            };
             writer.writeAuthenticationOk();
             reportParameters(session);
             writer.writeBackendKeyData(key);
@@ -254,7 +261,9 @@ final class Connection implements Client {
             throwIfTerminated();
             IntConsumer largeBodyListener =
                     type == 'B' ? length -> handler.admitLargeBind(length, reader.peekByte() == 0) : _ -> {};
-            try (var _ = reader.reserveBodyMemory(maxMessageBytes, largeBodyListener)) {
+            try (var memory =
+                    reader.reserveBodyMemory(maxMessageBytes, session.blocksOtherWrites(), largeBodyListener)) {
+                messageMemory = memory;
                 dispatchMessage(type, handler);
             }
         } catch (ConnectionLostException e) {

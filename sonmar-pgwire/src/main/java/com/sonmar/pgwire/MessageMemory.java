@@ -21,6 +21,12 @@ public final class MessageMemory {
 
     /** Waits until a message of {@code byteCount} may be read. */
     public static HeapLimiter.Reservation reserveForMessage(long byteCount) {
-        return byteCount <= MAX_UNRESERVED_BYTES ? () -> {} : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount);
+        return reserveForMessage(byteCount, false);
+    }
+
+    static HeapLimiter.Reservation reserveForMessage(long byteCount, boolean mayOvercommit) {
+        return byteCount <= MAX_UNRESERVED_BYTES
+                ? () -> {}
+                : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount, mayOvercommit);
     }
 }

@@ -54,7 +54,7 @@ final class MessageReader {
      * Waits until the heap has room for the body, unless {@link #readBody} will refuse it for exceeding {@code maxBytes}.
      * Before that, {@code largeBodyListener} gets the length of a large body, and may wait too.
      */
-    HeapLimiter.Reservation reserveBodyMemory(int maxBytes, IntConsumer largeBodyListener) {
+    HeapLimiter.Reservation reserveBodyMemory(int maxBytes, boolean mayOvercommit, IntConsumer largeBodyListener) {
         if (remainingBodyBytes > MessageMemory.MAX_UNRESERVED_BYTES) {
             // The session must not wait while it holds memory for earlier messages.
             beforeSocketRead.run();
@@ -62,7 +62,7 @@ final class MessageReader {
                 largeBodyListener.accept(remainingBodyBytes);
             }
         }
-        return MessageMemory.reserveForMessage(remainingBodyBytes > maxBytes ? 0 : remainingBodyBytes);
+        return MessageMemory.reserveForMessage(remainingBodyBytes > maxBytes ? 0 : remainingBodyBytes, mayOvercommit);
     }
 
     /** Reads the whole body. Memory grows with the bytes received, not with the declared length. */

@@ -24,6 +24,7 @@ final class MessageWriter {
 
     private final OutputStream output;
     private final ConnectionCanceler cancellation;
+    private final Runnable beforeSocketWrite;
     /** The buffer index of each provisional CommandComplete message. */
     private final List<Integer> heldCompletionIndexes = new ArrayList<>();
 
@@ -31,7 +32,8 @@ final class MessageWriter {
     /** The end of the last whole message. An error may leave a partial one after it. */
     private int completeBytes;
 
-    MessageWriter(OutputStream output, ConnectionCanceler cancellation) {
+    MessageWriter(OutputStream output, ConnectionCanceler cancellation, Runnable beforeSocketWrite) {
+        this.beforeSocketWrite = beforeSocketWrite;
         this.output = output;
         this.cancellation = cancellation;
     }
@@ -57,6 +59,7 @@ final class MessageWriter {
         if (isHoldingOutput() || completeBytes == 0) {
             return;
         }
+        beforeSocketWrite.run();
         cancellation.enterSocketCall();
         try {
             output.write(buffer.getBytes(), 0, completeBytes);

@@ -76,6 +76,10 @@ final class Portal implements AutoCloseable {
         memory.markIdle();
     }
 
+    void markSuspended() {
+        memory.markSuspended();
+    }
+
     /** Keeps the result set, which must still have the types that the client was told. */
     RowSender openRows(StatementResult.Rows rows, String timeZone) {
         if (!rows.columns().equals(prepared.description().columns())) {

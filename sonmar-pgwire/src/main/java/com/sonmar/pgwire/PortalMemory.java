@@ -63,9 +63,9 @@ public final class PortalMemory implements AutoCloseable {
     }
 
     /** Waits for room for a Bind message that has not been read. Call it at most once, and before {@link #reserveTotal}. */
-    void waitForBytes(long byteCount) {
+    void waitForBytes(long byteCount, boolean mayOvercommit) {
         queuedBytes = HEAP_BYTES_PER_BYTE * byteCount;
-        queuedReservation = QUEUED_LIMITER.reserveBytes(queuedBytes);
+        queuedReservation = QUEUED_LIMITER.reserveBytes(queuedBytes, mayOvercommit);
     }
 
     /** Grows to {@code byteCount} without waiting, or throws SQLSTATE 53200. Call it at most once. */
@@ -88,6 +88,12 @@ public final class PortalMemory implements AutoCloseable {
                 && IMMEDIATE_LIMITER.tryReserveBytes(queuedBytes) instanceof HeapLimiter.Reservation reservation) {
             addReservation(reservation);
             releaseQueuedReservation();
+        }
+    }
+
+    void markSuspended() {
+        if (queuedReservation != null) {
+            queuedReservation.markSuspended();
         }
     }
 

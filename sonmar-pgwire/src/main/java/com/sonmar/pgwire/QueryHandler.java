@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles the messages of the simple and the extended query protocol.
@@ -37,6 +38,8 @@ final class QueryHandler implements AutoCloseable {
 
     /** The memory of the Bind message that is being served, until its portal takes it. */
     private PortalMemory bindMemory = new PortalMemory();
+
+    private @Nullable Portal executingPortal;
 
     QueryHandler(
             Session session,
@@ -109,8 +112,16 @@ final class QueryHandler implements AutoCloseable {
         if (isUnnamedPortal) {
             closePortal("");
         }
-        if (!session.hasBufferedWrites() && portals.values().stream().noneMatch(Portal::hasQueuedReservation)) {
-            bindMemory.waitForBytes(byteCount);
+        if (portals.values().stream().noneMatch(Portal::hasQueuedReservation)) {
+            bindMemory.waitForBytes(byteCount, session.blocksOtherWrites());
+        }
+    }
+
+    /** See {@link Session#onOutputFlush}. */
+    void onOutputFlush() {
+        session.onOutputFlush();
+        if (executingPortal != null) {
+            executingPortal.markSuspended();
         }
     }
 
@@ -176,6 +187,7 @@ final class QueryHandler implements AutoCloseable {
         if (portal.getRowSender() != null) {
             session.checkNotFailed();
         }
+        executingPortal = portal;
         try {
             runPortal(name, portal, maxRows);
             portal.endExecution();
@@ -183,6 +195,8 @@ final class QueryHandler implements AutoCloseable {
             // Its client discards the rows of a failed Execute, so another one would skip them.
             closePortal(name);
             throw e;
+        } finally {
+            executingPortal = null;
         }
     }
 

@@ -22,8 +22,11 @@ public interface Session extends AutoCloseable {
 
     boolean hasWriteGroup();
 
-    /** Returns whether a write group or a transaction block may hold memory for which other sessions' writes wait. */
-    boolean hasBufferedWrites();
+    /**
+     * Returns whether other sessions may be waiting for this one's commit while they hold memory for their messages. It then must not
+     * wait for such memory. That is true of at most one session of a gateway.
+     */
+    boolean blocksOtherWrites();
 
     /** Called when the connection must send the group's provisional tags. The commit then fails unless they hold. */
     void reportWriteGroup();
@@ -45,6 +48,9 @@ public interface Session extends AutoCloseable {
 
     /** Called before each socket read: later statements may have been sent after this call. */
     void onInputExhausted();
+
+    /** Called before a write to the socket, which blocks for as long as the client does not read. */
+    void onOutputFlush();
 
     TransactionStatus getTransactionStatus();
 

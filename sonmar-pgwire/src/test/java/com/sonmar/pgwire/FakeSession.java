@@ -94,9 +94,12 @@ final class FakeSession implements Session {
     }
 
     @Override
-    public boolean hasBufferedWrites() {
-        return hasWriteGroup();
+    public boolean blocksOtherWrites() {
+        return false;
     }
+
+    @Override
+    public void onOutputFlush() {}
 
     @Override
     public void reportWriteGroup() {

@@ -44,7 +44,7 @@ public final class GatewaySession implements Session {
     private final SessionCuts cuts;
     private final Transaction transaction;
     private final LoadShedder.Ticket loadTicket;
-    private final StatementMemory statementMemory = new StatementMemory();
+    private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
     private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -130,8 +130,8 @@ public final class GatewaySession implements Session {
     }
 
     @Override
-    public boolean hasBufferedWrites() {
-        return transaction.hasBufferedWrites();
+    public boolean blocksOtherWrites() {
+        return transaction.hasBufferedWrites() && services.writeService().ownsLargeRequest();
     }
 
     @Override
@@ -185,6 +185,11 @@ public final class GatewaySession implements Session {
         statementMemory.releaseMemory();
         loadTicket.endQuery();
         cuts.releaseSharedCut();
+    }
+
+    @Override
+    public void onOutputFlush() {
+        statementMemory.markSuspended();
     }
 
     @Override

@@ -99,10 +99,7 @@ final class PlannedStatement implements SessionStatement {
         if (parameters.size() < statement.parameterCount()) {
             throw SqlState.UNDEFINED_PARAMETER.toException("there is no parameter $%d", statement.parameterCount());
         }
-        // A loader's next batch must not wait for one that waits for the memory of its earlier batches.
-        if (isRead() || !session.hasBufferedWrites()) {
-            session.reserveParameterMemory(sql, parameters);
-        }
+        session.reserveParameterMemory(sql, parameters);
         return session.executeLogged(sql, () -> isRead() ? executeRead(_ -> parameters) : executeWrite(parameters));
     }
 

@@ -4,6 +4,7 @@ import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.Value;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,13 @@ final class StatementMemory {
 
     private static final HeapLimiter LIMITER = new HeapLimiter("large statements", 0.25, Duration.ofMinutes(2));
 
+    private final BooleanSupplier mayOvercommit;
     private HeapLimiter.@Nullable Reservation reservation;
     private String reservedSql = "";
+
+    StatementMemory(BooleanSupplier mayOvercommit) {
+        this.mayOvercommit = mayOvercommit;
+    }
 
     static boolean isLarge(String sql) {
         return sql.length() > MAX_UNRESERVED_LENGTH;
@@ -53,8 +59,15 @@ final class StatementMemory {
                 .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
                 .count();
         reservation = LIMITER.reserveBytes(
-                (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes);
+                (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes,
+                mayOvercommit.getAsBoolean());
         reservedSql = sql;
+    }
+
+    void markSuspended() {
+        if (reservation != null) {
+            reservation.markSuspended();
+        }
     }
 
     void releaseMemory() {

@@ -1,0 +1,102 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No two of these statements fit in the gateway's budgets for messages, texts or parameters at once. */
+class LargeStatementWaitTest {
+    private static final String VALUE = createRandomText();
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1)
+                .addJvmOption(Role.GATEWAY, "-Xmx400m")
+                .putSetting("ingest.memory", "4MiB"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionContinuesWhileAnotherWriteWaitsForIt(boolean usesParameter) throws IOException, SQLException {
+        String table = "documents_" + usesParameter;
+        cluster.execute("CREATE TABLE " + table + " (body text)");
+        String insert = "INSERT INTO " + table + " VALUES ($1)";
+        try (WireClient first = connectClient();
+                WireClient second = connectClient()) {
+            first.sendBytes(WireClient.createMessage('Q', "BEGIN"));
+            first.readUntil('Z');
+            sendStatement(first, insert, usesParameter);
+            assertThat(first.readUntil('Z')).containsExactly('T');
+            sendStatement(second, insert, usesParameter);
+            Futures.sleep(Duration.ofSeconds(2));
+
+            sendStatement(first, insert, usesParameter);
+            assertThat(first.readUntil('Z')).containsExactly('T');
+            first.sendBytes(WireClient.createMessage('Q', "COMMIT"));
+            first.readUntil('Z');
+            second.readUntil('Z');
+        }
+
+        assertThat(cluster.queryRows("SELECT count(*) FROM " + table)).containsExactly(List.of("3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadResultDoesNotBlockAnotherStatement(boolean usesParameter) throws IOException {
+        try (WireClient reader = connectClient();
+                WireClient other = connectClient()) {
+            sendStatement(reader, "SELECT left($1, 1000) FROM generate_series(1, 50000)", usesParameter);
+            reader.readUntil('D');
+
+            sendStatement(other, "SELECT length($1::text)", usesParameter);
+
+            assertThat(other.readUntil('D')).asString(StandardCharsets.UTF_8).endsWith("7200000");
+        }
+    }
+
+    private static WireClient connectClient() throws IOException {
+        WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY);
+        client.sendBytes(WireClient.STARTUP);
+        client.readUntil('Z');
+        return client;
+    }
+
+    private static void sendStatement(WireClient client, String sql, boolean usesParameter) throws IOException {
+        if (!usesParameter) {
+            client.sendBytes(WireClient.createMessage('Q', sql.replace("$1", "'" + VALUE + "'")));
+            return;
+        }
+        short zero = 0;
+        byte[] value = VALUE.getBytes(StandardCharsets.UTF_8);
+        client.sendBytes(WireClient.createMessage('P', "", sql, zero));
+        client.sendBytes(WireClient.createMessage('B', "", "", zero, (short) 1, value.length, value, zero));
+        client.sendBytes(WireClient.createMessage('E', "", 0));
+        client.sendBytes(WireClient.createMessage('S'));
+    }
+
+    private static String createRandomText() {
+        byte[] bytes = new byte[5_400_000];
+        new Random(1).nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+}
