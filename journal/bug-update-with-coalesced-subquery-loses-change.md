@@ -9,3 +9,4 @@
   `DO UPDATE` whose source scans its table is conditional, and a conflict evaluates that source again with the changed rows.
 - **Cost:** Such an upsert holds its proposed rows uncompressed, like every conditional one, and each conflict scans its source again.
 - **Test:** `WriteReevaluationTest.losesNoChangeOfARowThatItReadsThroughAnotherScan` and `upsertFromItsOwnTableLosesNoChange`.
+- **Later:** [A proof of key equality](bug-replayed-window-stores-duplicate-numbers.md) replaced this choice of scans.

@@ -8,3 +8,4 @@
   reads a column that the statement assigns without computing it directly from its old value, and always in a `DELETE`. A changed row can then get another aggregate than the others; an error was rejected, because the other shards are written by then.
 - **Cost:** An anti join in each such scan of a replay.
 - **Test:** `WriteReevaluationTest.losesNoChangeOfARowThatItReadsThroughAnotherScan`, `changesNoRowThatHasLeftALimitedSubquery`, `losesNoChangeOfAColumnThatItAlsoCopies`.
+- **Later:** [A proof of key equality](bug-replayed-window-stores-duplicate-numbers.md) replaced this choice of scans.

@@ -101,12 +101,13 @@ final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
-        if (!updatesFromOwnTable(table, source, action)) {
+        PlanNode replaySource = updatesFromOwnTable(table, source, action) ? overlaySource(cut, keys, input) : source;
+        if (replaySource.equals(source)) {
             applyAction(cut, keys, input, output);
             return;
         }
         try (WriteMemoryPool.Reservation replayMemory = memory.createChild()) {
-            InsertOnConflict replay = new InsertOnConflict(table, overlaySource(keys, input), action, replayMemory);
+            InsertOnConflict replay = new InsertOnConflict(table, replaySource, action, replayMemory);
             Set<RowKey> keySet = Set.copyOf(keys);
             Consumer<Batch> collector = replay.createRowCollector();
             cut.runPlan(
@@ -150,15 +151,11 @@ final class InsertOnConflict implements KeyedStatement {
         };
     }
 
-    /** Returns the source with scans of the table that read the rows of {@code keys} from {@code input}. */
-    private PlanNode overlaySource(List<RowKey> keys, InputLookup input) {
+    /** Returns the source in which each of {@code keys} reads its own row from {@code input}. */
+    private PlanNode overlaySource(CutEvaluator cut, List<RowKey> keys, InputLookup input) {
         List<RowReference> rows =
                 keys.stream().map(input::apply).filter(Objects::nonNull).toList();
-        return StatementRows.getSource(StatementRows.replaceSourceScans(
-                new WriteCommand.Insert(table, source, action),
-                scan -> scan.table().id() == table.id() && TargetScan.canGatherColumns(scan, rows)
-                        ? TargetScan.overlayRows(scan, keys, rows)
-                        : scan));
+        return new ReplayPlanner(table, keys, rows, cut.getEvaluationContext()).planProposedRows(source);
     }
 
     private void applyAction(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,16 +61,6 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
     /** Returns the plan's output for {@code rows} in place of the scan's. Requires {@link #isRowFunction}. */
     Batch applyRowFunction(List<RowReference> rows, EvaluationContext context) {
         return applyNode(plan, gatherScanColumns(scan, rows), context);
-    }
-
-    /**
-     * Returns the plan with {@code rows} in place of the scan. Other scans of the table read them in place of the same keys' older
-     * versions, or an assignment could reach its own row through a subquery and lose a concurrent change.
-     *
-     * @param isReplacedInSummary selects those of the scans below an aggregate, a window or a limit, whose results other rows share
-     */
-    PlanNode replaceScan(List<RowReference> rows, Predicate<PlanNode.Scan> isReplacedInSummary) {
-        return replaceVersions(replaceFirstLeaf(plan, createLeaf(scan, rows)), rows, isReplacedInSummary, false);
     }
 
     /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
@@ -135,27 +124,6 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
-    private PlanNode replaceVersions(
-            PlanNode node, List<RowReference> rows, Predicate<PlanNode.Scan> isReplacedInSummary, boolean isInSummary) {
-        TableDefinition table = scan.table();
-        if (node instanceof PlanNode.Scan other
-                && other.table().id() == table.id()
-                && canGatherColumns(other, rows)
-                && (!isInSummary || isReplacedInSummary.test(other))) {
-            List<RowKey> keys = rows.stream()
-                    .map(row -> RowKey.of(table, row.batch(), row.row()))
-                    .toList();
-            return overlayRows(other, keys, rows);
-        }
-        // No other row shares a result that depends on the target's primary key.
-        boolean isSummary = (node instanceof PlanNode.Aggregate
-                        || node instanceof PlanNode.Window
-                        || node instanceof PlanNode.Limit)
-                && !UpdateLineage.analyzePlan(plan).isCorrelatedWith(node, table.primaryKey());
-        return Plans.rewriteInputs(
-                node, input -> replaceVersions(input, rows, isReplacedInSummary, isInSummary || isSummary));
-    }
-
     /** Returns the output of {@code scan} with {@code rows} in place of the rows of {@code keys}. */
     static PlanNode overlayRows(PlanNode.Scan scan, List<RowKey> keys, List<RowReference> rows) {
         PlanNode others = omitKeys(scan, createKeyLeaf(scan.table(), keys));
@@ -179,7 +147,10 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
     }
 
     /** The rows' keys identify them for {@code random()}. */
-    private static PlanNode createLeaf(PlanNode.Scan replaced, List<RowReference> rows) {
+    static PlanNode createLeaf(PlanNode.Scan replaced, List<RowReference> rows) {
+        if (rows.isEmpty()) {
+            return new PlanNode.Values(replaced.getOutputTypes(), List.of());
+        }
         TableDefinition table = replaced.table();
         return GivenRows.createLeaf(
                 gatherScanColumns(replaced, rows),

@@ -1,53 +1,30 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.type.Value;
-import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * How an UPDATE uses the columns of its target row, by their index in the table. A column that it only keeps is in none of the sets.
  *
- * @param overwrittenColumns those whose new value is not computed directly from their old one
  * @param inputColumns those from which it computes new values directly
  * @param conditionColumns those that its conditions and subqueries refer to
- * @param columnsByOuterReference those that each outer reference of a subquery passes to it
  */
-record UpdateLineage(
-        BitSet overwrittenColumns,
-        BitSet inputColumns,
-        BitSet conditionColumns,
-        Map<Expression, BitSet> columnsByOuterReference) {
+record UpdateLineage(BitSet inputColumns, BitSet conditionColumns) {
     static UpdateLineage analyzePlan(PlanNode plan) {
-        UpdateLineage lineage = new UpdateLineage(new BitSet(), new BitSet(), new BitSet(), new HashMap<>());
+        UpdateLineage lineage = new UpdateLineage(new BitSet(), new BitSet());
         List<Expression> newRow = lineage.traceOutputs(plan);
         for (int column = 0; column < newRow.size(); column++) {
             if (!(newRow.get(column) instanceof Expression.ColumnReference kept && kept.index() == column)) {
-                BitSet inputs = Expressions.getReferencedColumns(newRow.get(column));
-                lineage.overwrittenColumns.set(column, !inputs.get(column));
-                lineage.inputColumns.or(inputs);
+                lineage.inputColumns.or(Expressions.getReferencedColumns(newRow.get(column)));
             }
         }
         return lineage;
-    }
-
-    boolean isOverwritten(int column) {
-        return column >= 0 && overwrittenColumns.get(column);
-    }
-
-    /** Returns whether {@code subplan} refers to all of {@code columns} of the target row. */
-    boolean isCorrelatedWith(PlanNode subplan, List<Integer> columns) {
-        BitSet referenced = new BitSet();
-        OuterReferences.findAll(subplan)
-                .forEach(reference -> referenced.or(columnsByOuterReference.getOrDefault(reference, new BitSet())));
-        return columns.stream().allMatch(referenced::get);
     }
 
     List<Integer> listUsedColumns() {
@@ -70,12 +47,6 @@ record UpdateLineage(
         if (node instanceof PlanNode.Project project) {
             return Plans.rewriteAll(
                     project.expressions(), expression -> Expressions.substituteColumns(expression, inputs));
-        }
-        if (node instanceof PlanNode.Apply apply) {
-            apply.bindings()
-                    .forEach(binding -> columnsByOuterReference.put(
-                            binding.parameter(),
-                            Expressions.getReferencedColumns(Expressions.substituteColumns(binding.value(), inputs))));
         }
         // Every other operator above the target's scan outputs its first input's columns first.
         Plans.getExpressions(node).stream()

@@ -33,9 +33,6 @@ final class UpdateOrDelete implements KeyedStatement {
     private final WriteMemoryPool.Reservation memory;
     private @Nullable Set<RowKey> candidateKeys;
 
-    /** The number of changes of {@link #evaluateAll}. */
-    private long changeCount;
-
     UpdateOrDelete(WriteCommand command, PlanNode source, WriteMemoryPool.Reservation memory) {
         this.table = command.table();
         this.source = source;
@@ -50,9 +47,7 @@ final class UpdateOrDelete implements KeyedStatement {
     }
 
     @Override
-    public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> changes) {
-        Consumer<InputRows> output =
-                changes.andThen(rows -> changeCount += rows.rows().rowCount());
+    public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
         RowKey selectedKey = target.findSelectedKey(cut.getEvaluationContext());
         candidateKeys = selectedKey == null ? null : Set.of(selectedKey);
         Set<RowKey> hiddenKeys = RunReplay.intersectKeys(buffered.getKeys(), candidateKeys);
@@ -96,22 +91,16 @@ final class UpdateOrDelete implements KeyedStatement {
         return target.readsHiddenColumns();
     }
 
-    /**
-     * The rows of a statement share the result of an aggregate, a window or a limit, so {@code scan} below one stays at the cut. That
-     * does not hold if it is the only way in which a concurrent change reaches the statement, which would otherwise overwrite it.
-     */
-    private boolean readsChangesInSummary(PlanNode.Scan scan) {
-        return changeCount == 1
-                || deletes
-                || scan.columns().stream().anyMatch(UpdateLineage.analyzePlan(source)::isOverwritten);
-    }
-
     private void evaluateRows(CutEvaluator cut, List<RowReference> rows, Consumer<InputRows> output) {
         if (target.isRowFunction()) {
             Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
             output.accept(toChanges(deletes ? expandKeys(result) : result));
         } else {
-            runSource(cut, target.replaceScan(rows, this::readsChangesInSummary), null, output);
+            List<RowKey> keys = rows.stream()
+                    .map(row -> RowKey.of(table, row.batch(), row.row()))
+                    .toList();
+            ReplayPlanner planner = new ReplayPlanner(table, keys, rows, cut.getEvaluationContext());
+            runSource(cut, planner.planChanges(source), null, output);
         }
     }
 

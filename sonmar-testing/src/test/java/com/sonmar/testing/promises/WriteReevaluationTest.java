@@ -37,19 +37,20 @@ class WriteReevaluationTest extends TwoSessionFixture {
         assertRows("(SELECT n, count(*) FROM target GROUP BY n) counts", "20:99 1010:1");
     }
 
+    /** An aggregate or a limit over several keys stays at the cut, as in PostgreSQL. */
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
                 "(SELECT n FROM target WHERE id = 1) + 1 WHERE id = 1 | 1:101 2:20",
-                "(SELECT max(n) FROM target) + 1 WHERE id = 1 | 1:101 2:20",
-                "(SELECT n FROM target ORDER BY n DESC LIMIT 1) + 1 WHERE id = 1 | 1:101 2:20",
+                "(SELECT max(n) FROM target) + 1 WHERE id = 1 | 1:21 2:20",
+                "(SELECT n FROM target ORDER BY n DESC LIMIT 1) + 1 WHERE id = 1 | 1:21 2:20",
                 "(SELECT count(*) FROM target) + n WHERE id = 1 | 1:102 2:20",
-                "(SELECT sum(n) FROM target other WHERE other.id >= target.id) WHERE id = 1 | 1:120 2:20",
+                "(SELECT sum(n) FROM target other WHERE other.id >= target.id) WHERE id = 1 | 1:30 2:20",
                 "(SELECT n FROM target other WHERE other.id = target.id) + 1 | 1:101 2:21",
                 "(SELECT max(n) FROM target other WHERE other.id = target.id) + 1 WHERE n > 0 | 1:101 2:21",
                 "(SELECT n FROM target other WHERE other.id = target.id LIMIT 1) + 1 | 1:101 2:21",
-                "(SELECT max(n) FROM target) + 1 | 1:101 2:21",
+                "(SELECT max(n) FROM target) + 1 | 1:21 2:21",
                 "coalesce((SELECT max(n) FROM target other WHERE other.id = target.id), n) + 1 | 1:101 2:21",
                 "CASE WHEN n < 0 THEN 0 ELSE (SELECT n FROM target other WHERE other.id = target.id LIMIT 1) + 1 END | 1:101 2:21",
                 "other.n + 1 FROM target other WHERE other.id = target.id AND other._offset >= 0 | 1:101 2:21",
@@ -99,7 +100,7 @@ class WriteReevaluationTest extends TwoSessionFixture {
         first.execute("BEGIN; UPDATE target SET previous = n, n = (SELECT max(n) FROM target) + 1");
         second.execute("UPDATE target SET n = 100 WHERE id = 1");
         first.execute("COMMIT");
-        assertRows("target", "1:101:100 2:21:20");
+        assertRows("target", "1:21:100 2:21:20");
     }
 
     @Test

@@ -1,0 +1,149 @@
+package com.sonmar.testing.promises;
+
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which scans of a write's own table read a concurrently changed row. */
+class ReevaluatedScanTest extends TwoSessionFixture {
+    private static final String UPSERT = "INSERT INTO target %s ON CONFLICT (id) DO UPDATE SET n = excluded.n";
+    private static final String CHANGE = "UPDATE target SET n = n + 100 WHERE id < 3";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "o.n + 1 FROM target o WHERE o.id::bigint = target.id",
+                "o.n + s.n FROM source s JOIN target o USING (id) WHERE s.id = target.id",
+                "o.n + s.n FROM source s LEFT JOIN target o ON o.id = s.id WHERE s.id = target.id",
+                "o.n + s.n FROM target o RIGHT JOIN source s ON o.id = s.id WHERE s.id = target.id",
+                "o.n + s.n FROM target o FULL JOIN source s ON o.id = s.id WHERE o.id = target.id",
+                "coalesce(g.n, target.n) FROM (SELECT o.id, o.n + sum(s.n) n FROM target o LEFT JOIN source s USING (id)"
+                        + " GROUP BY o.id, o.n) g WHERE g.id = target.id",
+                "coalesce(g.n + 1, target.n) FROM (SELECT DISTINCT id, n FROM target) g WHERE g.id = target.id",
+                "coalesce(g.n + 1, target.n) FROM (SELECT DISTINCT ON (id) id, n FROM target) g WHERE g.id = target.id",
+                "coalesce(g.n + 1, target.n) FROM (SELECT * FROM target UNION SELECT 9, 9) g WHERE g.id = target.id",
+                "coalesce(g.n + 1, target.n) FROM (SELECT * FROM target EXCEPT SELECT * FROM source) g WHERE g.id = target.id",
+                "coalesce(g.n + 1, target.n) FROM (SELECT * FROM target ORDER BY id LIMIT 3) g WHERE g.id = target.id",
+                "coalesce((SELECT max(o.n) + s.n FROM target o WHERE o.id = s.id), target.n) FROM source s WHERE s.id = target.id",
+                "coalesce((SELECT m + 1 FROM (SELECT id, max(n) m FROM target GROUP BY id) g WHERE g.id = target.id), n)",
+                "(SELECT (SELECT max(o.n) FROM target o WHERE o.id = s.id) + s.n FROM source s WHERE s.id = target.id)",
+                "(SELECT g.n + 1 FROM (SELECT id, n, rank() OVER (ORDER BY id) k FROM target) g WHERE g.id = target.id AND k < 9)",
+                "(SELECT g.n + 1 FROM (SELECT * FROM target o WHERE o.id >= target.id ORDER BY id LIMIT 2) g WHERE g.id = target.id)",
+                "g.m + 1 FROM (SELECT id, sum(n) OVER (PARTITION BY id) m FROM target) g WHERE g.id = target.id",
+                "coalesce(nullif(n, n), (SELECT n + 1 FROM target o WHERE o.id = target.id))",
+                "g.n + 1 FROM (SELECT (SELECT o.id FROM source WHERE n < 0) x, * FROM target o LIMIT 3) g WHERE g.id = target.id",
+                "g.m + 1 FROM source s, LATERAL (SELECT max(n) m FROM target o WHERE o.id = s.id) g WHERE s.id = target.id",
+                "CASE WHEN k <= c THEN g.n + 1 ELSE target.n END"
+                        + " FROM (SELECT id, n, row_number() OVER (ORDER BY id) k, count(*) OVER () c FROM target) g WHERE g.id = target.id"
+            })
+    void updateRereadsItsOwnRow(String assignment) throws SQLException {
+        commitAfterChange("UPDATE target SET n = " + assignment);
+        assertRows("target", "1:111 2:121 3:31");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT id, n + 1 FROM target",
+                "SELECT id, n + 1 FROM target ORDER BY random() LIMIT 3",
+                "SELECT s.id, coalesce(o.n, 0) + s.n FROM source s LEFT JOIN target o USING (id)",
+                "SELECT id, n + (SELECT max(n) FROM target o WHERE o.id = s.id) FROM source s",
+                "SELECT id, sum(n) FROM (SELECT * FROM target UNION ALL SELECT * FROM source) u GROUP BY id",
+                "VALUES (1, (SELECT n + 1 FROM target WHERE id = 1)), (2, (SELECT max(n) + 1 FROM target WHERE id = 2)), (3, 31)"
+            })
+    void upsertRereadsItsOwnRow(String source) throws SQLException {
+        commitAfterChange(UPSERT.formatted(source));
+        assertRows("target", "1:111 2:121 3:31");
+    }
+
+    /** The expected rows are PostgreSQL's at READ COMMITTED. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (SELECT max(n) FROM target) + 1 | 1:31 2:31 3:31
+            (SELECT sum(n) FROM target) WHERE id = 1 | 1:60 2:120 3:30
+            (SELECT n FROM target ORDER BY n DESC LIMIT 1) + 1 WHERE id = 1 | 1:31 2:120 3:30
+            (SELECT sum(n) FROM target o WHERE o.id >= target.id) | 1:60 2:50 3:30
+            (SELECT sum(n) FROM target o WHERE o.id = target.id OR o.id = 2) | 1:30 2:20 3:50
+            n + (SELECT n FROM target WHERE id = 1) | 1:120 2:130 3:40
+            target.n + o.n FROM target o WHERE o.id = 3 - target.id | 1:130 2:130 3:30
+            m FROM (SELECT id % 2 k, sum(n) m FROM target GROUP BY 1) g WHERE k = id % 2 | 1:40 2:20 3:40
+            m FROM (SELECT min(id) k, sum(n) m FROM target) g WHERE k = id | 1:60 2:120 3:30
+            k FROM (SELECT id, row_number() OVER (ORDER BY n) k FROM target) g WHERE g.id = target.id | 1:1 2:2 3:3
+            k FROM (SELECT id, sum(n) OVER (ORDER BY id) k FROM target) g WHERE g.id = target.id | 1:10 2:30 3:60
+            n + 1 WHERE id IN (SELECT id FROM target ORDER BY n LIMIT 1) | 1:111 2:120 3:30
+            """)
+    void updateReadsSharedResultsAtItsCut(String assignment, String expectedRows) throws SQLException {
+        commitAfterChange("UPDATE target SET n = " + assignment);
+        assertRows("target", expectedRows);
+    }
+
+    /** The expected rows are PostgreSQL's at READ COMMITTED. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id, row_number() OVER (ORDER BY n) FROM target | 1:1 2:2 3:3
+            SELECT id, (SELECT sum(n) FROM target) FROM target | 1:60 2:60 3:60
+            SELECT id, 0 FROM target ORDER BY n LIMIT 1 | 1:0 2:120 3:30
+            SELECT id + 1, n FROM target | 1:110 2:10 3:20 4:30
+            VALUES ((SELECT min(n) / 10 FROM target), 0) | 1:0 2:120 3:30
+            """)
+    void upsertReadsSharedResultsAtItsCut(String source, String expectedRows) throws SQLException {
+        commitAfterChange(UPSERT.formatted(source));
+        assertRows("target", expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ORDER BY id % 2", "ORDER BY random()"})
+    void repeatsTheNumbersOfAnUnspecifiedOrder(String order) throws SQLException {
+        String numbers = "SELECT id, row_number() OVER (" + order + ") k FROM target";
+        first.execute("INSERT INTO target SELECT id, 0 FROM generate_series(1, 200) id");
+        for (String write : new String[] {
+            UPSERT.formatted(numbers), "UPDATE target SET n = k FROM (" + numbers + ") g WHERE g.id = target.id"
+        }) {
+            first.execute("BEGIN; " + write);
+            second.execute(CHANGE);
+            first.execute("COMMIT");
+            assertRows("(SELECT count(DISTINCT n), max(n) FROM target) counts", "200:200");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ORDER BY random()"})
+    void repeatsTheRowsOfAnUnspecifiedLimit(String order) throws SQLException {
+        first.execute("INSERT INTO target SELECT id, 0 FROM generate_series(1, 200) id");
+        for (String write : new String[] {
+            UPSERT.formatted("SELECT id, n + 1 FROM target " + order + " LIMIT 5"),
+            "UPDATE target SET n = n + 1 WHERE id IN (SELECT id FROM target " + order + " LIMIT 5)"
+        }) {
+            first.execute("BEGIN; " + write);
+            second.execute("UPDATE target SET n = (SELECT min(n) FROM target) + 10");
+            first.execute("COMMIT");
+            assertRows("(SELECT sum(n % 10) FROM target) total", "5");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            varchar(5) | o.id = t.id AND o.part = t.part | 1:111 2:121
+            numeric(5) | (o.id, o.part) = (t.id, t.part) | 1:111 2:121
+            smallint | o.id = 1 AND o.part = t.part | 1:111 2:121
+            text | o.id = t.id | 1:31 2:31
+            """)
+    void requiresEqualityOnTheWholeKey(String type, String condition, String expectedRows) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int, part " + type + ", n bigint, PRIMARY KEY (id, part))");
+        first.execute("INSERT INTO first_copy VALUES (1, '1', 10), (1, '2', 20)");
+        first.execute("BEGIN; UPDATE first_copy t SET n = (SELECT sum(n) + 1 FROM first_copy o WHERE " + condition
+                + ") WHERE id = 1");
+        second.execute("UPDATE first_copy SET n = n + 100");
+        first.execute("COMMIT");
+        assertRows("(SELECT part, n FROM first_copy) parts", expectedRows);
+    }
+
+    private void commitAfterChange(String write) throws SQLException {
+        first.execute(
+                "INSERT INTO target VALUES (1, 10), (2, 20), (3, 30); INSERT INTO source VALUES (1, 1), (2, 1), (3, 1)");
+        first.execute("BEGIN; " + write);
+        second.execute(CHANGE);
+        first.execute("COMMIT");
+    }
+}
