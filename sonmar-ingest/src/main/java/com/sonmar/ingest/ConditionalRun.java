@@ -71,8 +71,12 @@ final class ConditionalRun implements BufferedWrite {
         return merged;
     }
 
+    /** A run detects changes since its first write's cut. The transaction's cut may be older than a statement's own. */
     private static boolean canMerge(ConditionalWrite first, ConditionalWrite next) {
-        return first.getTable().equals(next.getTable()) && isMergeable(first) && isMergeable(next);
+        return first.getTable().equals(next.getTable())
+                && isMergeable(first)
+                && isMergeable(next)
+                && (first.cut().isTransactionCut() || !next.cut().isTransactionCut());
     }
 
     /** The size of a compressed part does not bound that of its rows. */

@@ -18,6 +18,7 @@ final class SessionCuts {
     private @Nullable PinnedCut sharedCut;
     private @Nullable PinnedCut transactionCut;
     private boolean hasShownTransactionCut;
+    private boolean isSharedCutBeforeWrite;
 
     /** A cut for one statement. Closing it releases the pin if the statement is its {@code owner}. */
     record Lease(PinnedCut pinnedCut, boolean owner) implements AutoCloseable {
@@ -53,6 +54,7 @@ final class SessionCuts {
     PinnedCut takeFreshCut() {
         PinnedCut cut = getSharedQueryCut();
         sharedCut = null;
+        isSharedCutBeforeWrite = false;
         return cut;
     }
 
@@ -65,6 +67,9 @@ final class SessionCuts {
     /** Like {@link #getTransactionCut}, for a statement that shows the client no rows. */
     PinnedCut getTransactionCutForWrite() {
         if (transactionCut == null) {
+            if (isSharedCutBeforeWrite) {
+                releaseSharedCut();
+            }
             transactionCut = takeFreshCut();
         }
         return transactionCut;
@@ -82,7 +87,13 @@ final class SessionCuts {
         return resolver.formatToken(cut.getCut());
     }
 
+    /** Records a write that resolves its own cut. The transaction's cut must not precede that one, as the shared cut does. */
+    void recordWriteAtOwnCut() {
+        isSharedCutBeforeWrite = true;
+    }
+
     void releaseSharedCut() {
+        isSharedCutBeforeWrite = false;
         if (sharedCut != null) {
             sharedCut.close();
             sharedCut = null;

@@ -30,6 +30,9 @@ record WriteStatements(GatewaySession session) {
         String key = takeIdempotencyKey();
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
         Transaction transaction = session.getTransaction();
+        if (!transaction.isRepeatableRead()) {
+            session.getCuts().recordWriteAtOwnCut();
+        }
         WriteOptions options = new WriteOptions(
                 session.getTimeZone(),
                 key,
