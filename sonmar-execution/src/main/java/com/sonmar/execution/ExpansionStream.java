@@ -4,8 +4,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.SpillBuffer;
@@ -54,10 +56,24 @@ final class ExpansionStream implements BatchStream {
         runner.streamRows(input).forEach(inputRows::addRows);
         List<DataType> types = node.getOutputTypes();
         Source.Local source = new Source.Local(
-                () -> inputRows.readRows().flatMap(rows -> new ExpansionStream(node, rows, resolver, context)),
+                () -> inputRows.readRows().flatMap(rows -> expandRows(node, rows, resolver, context)),
                 types.size(),
                 ESTIMATED_ROWS_PER_INPUT_ROW * inputRows.getRowCount());
         return PipelineRelation.of(Pipeline.createLocal(source, types));
+    }
+
+    /** Splits {@code rows} until their arguments fit in one vector each. */
+    private static BatchStream expandRows(
+            PlanNode.Expansion node, Batch rows, TableFunctionResolver resolver, EvaluationContext context) {
+        try {
+            return new ExpansionStream(node, rows, resolver, context);
+        } catch (VectorTooLargeException e) {
+            if (rows.rowCount() <= 1) {
+                throw e;
+            }
+            return Batches.splitByRowCount(rows, Math.ceilDiv(rows.rowCount(), 4))
+                    .flatMap(part -> expandRows(node, part, resolver, context));
+        }
     }
 
     @Override

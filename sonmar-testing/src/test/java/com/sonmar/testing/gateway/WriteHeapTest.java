@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Short statements whose rows exceed the gateway's heap. */
 class WriteHeapTest {
@@ -69,6 +70,26 @@ class WriteHeapTest {
         assertTotals("upserted", 2 * ROW_COUNT);
         assertThat(client.queryValue("SELECT count(DISTINCT id + _offset) FROM upserted"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void expandsArgumentsThatOutgrowTheirBatch() throws SQLException {
+        client.execute("""
+                CREATE TABLE words AS SELECT word, count(*) n
+                FROM generate_series(1, 8000) id, unnest(string_to_array(trim(repeat(md5((id % 10)::text) || ' ', 200)), ' ')) word
+                GROUP BY word""");
+
+        assertThat(client.queryValue("SELECT count(*) FROM words WHERE n = 160000"))
+                .isEqualTo("10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Group keys are computed for a whole batch", withExceptions = SQLException.class)
+    void groupsByKeysThatOutgrowTheirBatch() throws SQLException {
+        assertThat(
+                        client.queryValue(
+                                "SELECT count(*) FROM (SELECT DISTINCT repeat(md5((id % 10)::text), 200) FROM generate_series(1, 8000) id) t"))
+                .isEqualTo("10");
     }
 
     @Test
