@@ -110,6 +110,10 @@ public final class ArchiveCommitter {
         if (head.definition().truncateVersion() != base.definition().truncateVersion()) {
             return Optional.of("the table was truncated");
         }
+        if (change instanceof SnapshotChange.Import
+                && !head.definition().columns().containsAll(base.definition().columns())) {
+            return Optional.of("a column was changed or dropped");
+        }
         if (head.tieringPaused()
                 && !base.tieringPaused()
                 && (change instanceof SnapshotChange.Tiering || change instanceof SnapshotChange.Retention)) {

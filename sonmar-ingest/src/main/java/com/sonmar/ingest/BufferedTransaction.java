@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -200,6 +201,19 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public OptionalLong findRetriedRowCount() {
+        return writes.getLast() instanceof RegisteredWrite write && write.isRetry()
+                ? OptionalLong.of(write.getReportedRowCount()
+                        - write.getParts().stream().mapToLong(Part::getRowCount).sum())
+                : OptionalLong.empty();
+    }
+
+    @Override
+    public boolean hasSkippedReader(long tableId) {
+        return coverageByTableId.values().stream().anyMatch(coverage -> coverage.hasSkippedReader(tableId));
+    }
+
+    @Override
     public boolean hasWrites(long tableId) {
         return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.hasWrites();
     }
@@ -349,6 +363,7 @@ final class BufferedTransaction implements WriteTransaction {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
         waitForWindow(pending);
+        pending.forEach(write -> context.checkNoValueLost(context.cuts().getCatalog(), write.getParts()));
         rowsByTableId.forEach((tableId, rows) -> {
             rows.setDeferredKeys(List.copyOf(deferredKeys.row(tableId).values()));
             rows.getDeferredKeys().forEach(DeferredKey::checkNotStored);

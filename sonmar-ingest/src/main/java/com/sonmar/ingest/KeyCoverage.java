@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyCoverage {
     private final NavigableMap<Integer, Entry> entriesByWriteIndex = new TreeMap<>();
 
+    /** The other tables from which a skipped write has computed a change. */
+    private final Set<Long> skippedSourceIds = new HashSet<>();
+
     /** Whether a write has had a key, also one that was rolled back. */
     private boolean hasUsedKey;
 
@@ -94,7 +97,12 @@ final class KeyCoverage {
             }
         }
         checkStoredRowsUnchanged(skippedIndexes, memory);
+        skippedIndexes.forEach(index -> listOtherSources(index).forEach(source -> skippedSourceIds.add(source.id())));
         return skippedIndexes;
+    }
+
+    boolean hasSkippedReader(long tableId) {
+        return skippedSourceIds.contains(tableId);
     }
 
     /** Returns the other tables from which the write at {@code writeIndex} has computed a change. */

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** The rows of a write that go to one shard in one log entry. */
 sealed interface Part {
+    TableDefinition table();
+
     int shard();
 
     /** Returns the hash of each row's primary key; empty for an append-only table. */

@@ -2,6 +2,7 @@ package com.sonmar.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SqlState;
@@ -38,6 +39,7 @@ final class PartAppender {
 
     private final WriteContext context;
     private final TableDefinition table;
+    private final List<Part> parts;
     private final WriteOutcome outcome;
     private final boolean isConditional;
 
@@ -84,16 +86,20 @@ final class PartAppender {
     private PartAppender(
             WriteContext context,
             TableDefinition table,
+            List<Append> appends,
             WriteOutcome outcome,
             boolean isConditional,
             @Nullable ReadVersion readVersion) {
+        parts = Lists.transform(appends, Append::part);
         this.isConditional = isConditional;
         this.readVersion = readVersion;
         this.context = context;
         this.table = table;
         this.outcome = outcome;
         if (readVersion == null) {
-            catalogVersion = context.getCatalogVersion(table, isConditional);
+            Catalog catalog = context.getCatalog(table, isConditional);
+            context.checkNoValueLost(catalog, parts);
+            catalogVersion = catalog.getVersion();
         } else {
             // The lock's barrier makes the leaders refuse version 0, and the refresh then waits for the lock.
             catalogVersion = readVersion.isWriteLocked() ? 0 : readVersion.cut().catalogVersion();
@@ -115,6 +121,7 @@ final class PartAppender {
         PartAppender appender = new PartAppender(
                 context,
                 table,
+                appends,
                 outcome,
                 isConditional,
                 appends.isEmpty() ? null : appends.getFirst().evaluatedAt());
@@ -128,7 +135,7 @@ final class PartAppender {
     /** Appends unconditional parts, each only after {@code checkCatalogVersion} has accepted the version that it is sent with. */
     static void appendChecked(
             WriteContext context, TableDefinition table, List<Append> appends, LongConsumer checkCatalogVersion) {
-        PartAppender appender = new PartAppender(context, table, new WriteOutcome(), false, null);
+        PartAppender appender = new PartAppender(context, table, appends, new WriteOutcome(), false, null);
         appender.checkCatalogVersion = checkCatalogVersion;
         try {
             appender.sendAll(appends);
@@ -193,6 +200,7 @@ final class PartAppender {
             hasArchiveChanged = true;
             return;
         }
+        context.checkNoValueLost(catalog, parts);
         catalogVersion = catalog.getVersion();
         if (catalogVersion == staleVersion) {
             // The leader has accepted a barrier that is not committed yet.

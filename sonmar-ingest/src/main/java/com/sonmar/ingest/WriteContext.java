@@ -1,15 +1,20 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.WriteLocks;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the transactions of one gateway share. */
@@ -33,19 +38,19 @@ record WriteContext(
                 .definition();
     }
 
-    /** Returns a catalog version that has {@code table}, without a write lock. Leaders refuse it if it is stale. */
-    long getCatalogVersion(TableDefinition table, boolean isConditional) {
+    /** Returns a catalog that has {@code table}, without a write lock. Leaders refuse its version if it is stale. */
+    Catalog getCatalog(TableDefinition table, boolean isConditional) {
         Catalog catalog = cuts.getCatalog();
         return catalog.findTable(table.id())
                                 .filter(entry -> entry.definition().equals(table))
                                 .isPresent()
                         && !catalog.isWriteLocked(table.id())
-                ? catalog.getVersion()
-                : refreshCatalog(table, isConditional).getVersion();
+                ? catalog
+                : refreshCatalog(table, isConditional);
     }
 
     /**
-     * Rows of an earlier definition remain valid after every kind of ALTER TABLE. A TRUNCATE changes keys without a log
+     * Rows of an earlier definition remain valid after ALTER TABLE, but see {@link #checkNoValueLost}. A TRUNCATE changes keys without a log
      * entry for them, so it invalidates the rows of a conditional append.
      */
     Catalog refreshCatalog(TableDefinition table, boolean isConditional) {
@@ -62,6 +67,28 @@ record WriteContext(
                 return catalog;
             }
             lockWaiter.waitForRemoval(catalog, table.id());
+        }
+    }
+
+    /**
+     * Throws 40001 if {@code parts}, which are of one write, have a value for a column that was copied and then dropped. The write
+     * can count as earlier than any other DROP COLUMN.
+     */
+    void checkNoValueLost(Catalog catalog, List<Part> parts) {
+        if (parts.isEmpty()) {
+            return;
+        }
+        TableDefinition table = parts.getFirst().table();
+        for (Column column : new WriteLocks(lockWaiter.store()).listCopiedColumns(table, catalog, List.of())) {
+            for (Part part : parts) {
+                Vector values =
+                        part.getChanges().rows().columns().get(table.columns().indexOf(column));
+                if (!IntStream.range(0, values.size()).allMatch(values::isNull)) {
+                    throw SqlState.SERIALIZATION_FAILURE.toException(
+                            "column \"%s\" of relation \"%s\" was dropped before the write was applied",
+                            column.name(), table.name());
+                }
+            }
         }
     }
 

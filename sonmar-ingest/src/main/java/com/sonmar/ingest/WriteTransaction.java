@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.union.Cut;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -52,6 +53,12 @@ public interface WriteTransaction extends AutoCloseable {
 
     /** Returns the cut at which the last write, which must scan a table, read it. For a retry that is the first attempt's cut. */
     Cut getLastReadCut();
+
+    /** Returns the number of the last write's rows that earlier attempts have stored, or nothing unless it is a retry. */
+    OptionalLong findRetriedRowCount();
+
+    /** Returns whether a write that an earlier attempt has applied, and this one skips, would use rows of the table. */
+    boolean hasSkippedReader(long tableId);
 
     boolean hasWrites(long tableId);
 

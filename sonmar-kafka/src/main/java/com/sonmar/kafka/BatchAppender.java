@@ -1,5 +1,7 @@
 package com.sonmar.kafka;
 
+import com.google.common.collect.Sets;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.LogWriteService;
@@ -68,7 +70,9 @@ record BatchAppender(TaskId task, TaskServices services) {
             return;
         }
         try (var _ = reserveMemory(applied, layout)) {
-            appendBatch(progress.sequence(), DecodedBatch.decodeRecords(applied, layout, readers.options()));
+            DecodedBatch batch = DecodedBatch.decodeRecords(applied, layout, readers.options());
+            appendErrors(progress.sequence(), layout, batch.errorRows());
+            repeatRows(batch, applied, readers.options(), task.getName(), progress.sequence(), Set.of());
         }
     }
 
@@ -94,14 +98,66 @@ record BatchAppender(TaskId task, TaskServices services) {
                     try (var _ = reserveMemory(slice, layout)) {
                         DecodedBatch batch = DecodedBatch.decodeRecords(slice, layout, options);
                         errorRows.addAll(batch.errorRows());
-                        appendRows(
-                                layout.table(),
-                                isComplete ? List.of() : batch.rows(),
-                                IdempotentPart.ofStream(task.getName() + "-slices-" + partition, index + 1),
-                                completeShards);
+                        if (!isComplete) {
+                            repeatRows(
+                                    batch,
+                                    slice,
+                                    options,
+                                    task.getName() + "-slices-" + partition,
+                                    index + 1,
+                                    completeShards);
+                        }
                     }
                 }));
         appendErrors(sequence, layout, errorRows);
+    }
+
+    /**
+     * Appends the rows of {@code batch}. If a missing one has a value for a column that was copied and dropped since, its valid
+     * {@code records} are decoded again, like those that arrive after the drop.
+     */
+    private void repeatRows(
+            DecodedBatch batch,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            SourceOptions options,
+            String streamName,
+            long sequence,
+            Set<Integer> skippedShards) {
+        TableDefinition table = batch.layout().table();
+        IdempotentPart identity = IdempotentPart.ofStream(streamName, sequence);
+        if (tryAppendRows(batch, identity, skippedShards)
+                || tryAppendRows(
+                        batch,
+                        identity,
+                        Sets.union(skippedShards, services.writer().findShardsWithBatch(table, identity)))) {
+            return;
+        }
+        var validRecords = records.stream()
+                .filter(record -> batch.rejectedCount() == 0
+                        || DecodedBatch.decodeRecords(List.of(record), batch.layout(), options)
+                                        .rejectedCount()
+                                == 0)
+                .toList();
+        BatchLayout layout = BatchLayout.create(services.readFreshCatalog(), task.source());
+        DecodedBatch current = DecodedBatch.decodeRecords(validRecords, layout, options);
+        appendRows(
+                layout.errorTable(),
+                current.errorRows(),
+                IdempotentPart.ofStream(streamName + "-altered-errors", sequence),
+                Set.of());
+        appendRows(layout.table(), current.rows(), identity, skippedShards);
+    }
+
+    private boolean tryAppendRows(DecodedBatch batch, IdempotentPart identity, Set<Integer> skippedShards) {
+        try {
+            appendRows(batch.layout().table(), batch.rows(), identity, skippedShards);
+            return true;
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private void appendErrors(long sequence, BatchLayout layout, List<InputRows> rows) {

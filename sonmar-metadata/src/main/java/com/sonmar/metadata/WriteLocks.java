@@ -1,9 +1,15 @@
 package com.sonmar.metadata;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.WriteLock;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Changes the {@link WriteLock}s of the catalog. A change takes effect with its barrier. */
 public record WriteLocks(CatalogStore store) {
@@ -16,6 +22,57 @@ public record WriteLocks(CatalogStore store) {
             }
             return edits;
         });
+    }
+
+    /**
+     * Returns the columns of {@code table} that were dropped up to {@code catalog} under a lock, and thus by a transaction that had read
+     * them. A later value of such a column would be missing from its copy. A drop whose version has expired counts too.
+     *
+     * @param ownLocks the caller's locks, which do not count
+     */
+    public List<Column> listCopiedColumns(TableDefinition table, Catalog catalog, List<WriteLock> ownLocks) {
+        return listDroppedColumns(table, catalog).stream()
+                .filter(column -> isDroppedUnderLock(table, column, catalog.getVersion(), ownLocks))
+                .toList();
+    }
+
+    private boolean isDroppedUnderLock(
+            TableDefinition table, Column column, long latestVersion, List<WriteLock> ownLocks) {
+        // A binary search for the last version before the drop. A table's ID is the version that created it.
+        long low = table.id();
+        long high = latestVersion;
+        boolean isLocked = true;
+        while (low < high) {
+            long version = (low + high) / 2;
+            try {
+                Catalog catalog = store.getVersion(version);
+                if (listDroppedColumns(table, catalog).contains(column)) {
+                    high = version;
+                    continue;
+                }
+                isLocked = catalog.getWriteLocks().stream()
+                        .anyMatch(lock -> lock.tableId() == table.id() && !ownLocks.contains(lock));
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+                isLocked = true;
+            }
+            low = version + 1;
+        }
+        return isLocked;
+    }
+
+    private static List<Column> listDroppedColumns(TableDefinition table, Catalog catalog) {
+        TableDefinition current =
+                catalog.findTable(table.id()).map(TableEntry::definition).orElse(table);
+        if (current.columns().equals(table.columns())) {
+            return List.of();
+        }
+        Set<Integer> columnIds = current.columns().stream().map(Column::id).collect(Collectors.toSet());
+        return table.columns().stream()
+                .filter(column -> column.id() <= current.lastColumnId() && !columnIds.contains(column.id()))
+                .toList();
     }
 
     /** Removes those of {@code locks}, which must not be empty, that still exist, and returns the new catalog. */

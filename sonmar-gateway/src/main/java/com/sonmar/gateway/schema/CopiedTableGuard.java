@@ -6,23 +6,26 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.WriteLock;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.WriteLockWaiter;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.WriteLocks;
-import com.sonmar.union.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -36,13 +39,13 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     private static final Logger LOGGER = LoggerFactory.getLogger(CopiedTableGuard.class);
     private static final Duration READ_WAIT = Duration.ofSeconds(1);
 
-    /** The locks of one change of the catalog. Closing it removes them unless that change has. */
+    /** The locks of one commit. Closing it removes those that its changes of the catalog have not. */
     public final class HeldLocks implements AutoCloseable {
         private final List<WriteLock> locks = new ArrayList<>();
         private final Map<Long, Long> contentIdsByTableId = new HashMap<>();
 
-        /** Returns the edits that remove the locks. Throws 40001 if a table may have changed since it was checked. */
-        List<CatalogEdit> createRemovals(Catalog latest) {
+        /** Returns the edits that remove the locks of the tables that {@code isReleased} accepts. Throws 40001 if a table may have changed since it was checked. */
+        List<CatalogEdit> createRemovals(Catalog latest, LongPredicate isReleased) {
             for (WriteLock lock : locks) {
                 TableEntry table = latest.getTable(lock.tableId());
                 if (!latest.getWriteLocks().contains(lock)
@@ -50,7 +53,15 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                     throw createConflictError(table);
                 }
             }
-            return locks.stream().map(lock -> CatalogEdit.forRemoval(lock.id())).toList();
+            return locks.stream()
+                    .filter(lock -> isReleased.test(lock.tableId()))
+                    .map(lock -> CatalogEdit.forRemoval(lock.id()))
+                    .toList();
+        }
+
+        /** Records that the edits of {@link #createRemovals} are committed. */
+        void recordRemovals(LongPredicate isReleased) {
+            locks.removeIf(lock -> isReleased.test(lock.tableId()));
         }
 
         /** Removes in the background, because the session's thread may be interrupted. */
@@ -70,63 +81,80 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     }
 
     /**
-     * Adds locks on the tables to {@code held}, and throws 40001 if another session has changed one since its cut.
+     * Adds locks on the tables to {@code held}, and throws 40001 if another session has changed one since its cut. For
+     * the cut of an earlier attempt the error is 0A000, since every retry would fail alike.
      *
      * @param ownRowCounts by table ID, the number of rows that the transaction has appended
      */
-    public void lockUnchangedTables(Map<Long, Cut> readCutsByTableId, LongUnaryOperator ownRowCounts, HeldLocks held) {
-        if (readCutsByTableId.isEmpty()) {
+    public void lockUnchangedTables(
+            Map<Long, TableRead> readsByTableId, LongUnaryOperator ownRowCounts, HeldLocks held) {
+        if (readsByTableId.isEmpty()) {
             return;
         }
         // A commit that is bound to fail need not delay any writer.
-        List<Long> checkedPositions = checkTables(readCutsByTableId, List.of(), ownRowCounts, held);
-        Catalog locked = new WriteLocks(store).addLocks(readCutsByTableId.keySet());
+        List<Long> checkedPositions = checkTables(readsByTableId, List.of(), ownRowCounts, held);
+        Catalog locked = new WriteLocks(store).addLocks(readsByTableId.keySet());
         locked.getWriteLocks().stream()
-                .filter(lock -> lock.id() > locked.getVersion() - readCutsByTableId.size())
+                .filter(lock -> lock.id() > locked.getVersion() - readsByTableId.size())
                 .forEach(held.locks::add);
         cuts.publish(locked.getContentVersion());
         // The holder of an earlier lock may be about to store its own copy and empty the table.
         new WriteLockWaiter(store, cuts)
                 .waitForRemoval(locked.getWriteLocks().stream()
-                        .filter(lock -> readCutsByTableId.containsKey(lock.tableId()) && !held.locks.contains(lock))
+                        .filter(lock -> readsByTableId.containsKey(lock.tableId()) && !held.locks.contains(lock))
                         .toList());
         cuts.publish(store.getCached().getContentVersion());
-        checkTables(readCutsByTableId, checkedPositions, _ -> 0, held);
+        checkTables(readsByTableId, checkedPositions, _ -> 0, held);
     }
 
     /** Like {@link #lockUnchangedTables}, without a lock. */
-    public void checkUnchangedTables(Map<Long, Cut> readCutsByTableId, LongUnaryOperator ownRowCounts) {
-        if (!readCutsByTableId.isEmpty()) {
-            checkTables(readCutsByTableId, List.of(), ownRowCounts, new HeldLocks());
+    public void checkUnchangedTables(Map<Long, TableRead> readsByTableId, LongUnaryOperator ownRowCounts) {
+        if (!readsByTableId.isEmpty()) {
+            checkTables(readsByTableId, List.of(), ownRowCounts, new HeldLocks());
         }
     }
 
     /** Checks the log from {@code checkedPositions}, or if that is empty from each table's cut, and returns where it ends. */
     private List<Long> checkTables(
-            Map<Long, Cut> readCutsByTableId,
+            Map<Long, TableRead> readsByTableId,
             List<Long> checkedPositions,
             LongUnaryOperator ownRowCounts,
             HeldLocks held) {
         try (PinnedCut fresh = cuts.resolveFreshCut()) {
             List<Long> endPositions = fresh.getCut().positions();
-            readCutsByTableId.forEach((tableId, readCut) -> {
-                TableEntry table = fresh.getCatalog().getTable(tableId);
+            readsByTableId.forEach((tableId, read) -> {
+                TableEntry table = fresh.getCatalog()
+                        .findTable(tableId)
+                        .orElseThrow(() -> SqlState.SERIALIZATION_FAILURE.toException(
+                                "a table that this transaction has read was dropped by another session"));
                 try {
-                    TableEntry readTable = store.getVersion(readCut.catalogVersion())
-                            .findTable(tableId)
-                            .orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false));
-                    long contentId = readContentId(readTable);
-                    List<Long> startPositions = checkedPositions.isEmpty() ? readCut.positions() : checkedPositions;
-                    if (readTable.definition().truncateVersion()
-                                    != table.definition().truncateVersion()
+                    Optional<TableEntry> readTable =
+                            store.getVersion(read.cut().catalogVersion()).findTable(tableId);
+                    Optional<TableEntry> untruncated =
+                            readTable.filter(entry -> entry.definition().truncateVersion()
+                                    == table.definition().truncateVersion());
+                    // A retry may find the table emptied by its first attempt. It then has only the rows written since.
+                    boolean isUnread = untruncated.isPresent()
+                            ? read.isUncopied()
+                            : !read.isRetried() && (read.isUncopied() || readTable.isPresent());
+                    long contentId = readContentId(
+                            untruncated.orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false)));
+                    List<Long> startPositions =
+                            checkedPositions.isEmpty() ? read.cut().positions() : checkedPositions;
+                    long ownRowCount = ownRowCounts.applyAsLong(tableId)
+                            + (checkedPositions.isEmpty() && untruncated.isPresent() ? read.rowCountOffset() : 0);
+                    if (isUnread
                             || contentId != readContentId(table)
-                            || hasOtherRows(tableId, startPositions, endPositions, ownRowCounts.applyAsLong(tableId))) {
-                        throw createConflictError(table);
+                            || hasOtherRows(table.definition(), startPositions, endPositions, ownRowCount)) {
+                        throw read.isRetried() ? createRetryError(table) : createConflictError(table);
                     }
                     held.contentIdsByTableId.put(tableId, contentId);
                 } catch (SonmarException e) {
                     if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                         throw e;
+                    }
+                    if (read.isRetried()) {
+                        throw createRetryError(table);
                     }
                     throw SqlState.SERIALIZATION_FAILURE.toException(
                             "cannot drop or truncate table \"%s\", or drop its column: this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
@@ -142,16 +170,13 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
         return archive.loadSnapshot(table).getContentVersion().id();
     }
 
-    private boolean hasOtherRows(long tableId, List<Long> startPositions, List<Long> endPositions, long ownRowCount) {
+    private boolean hasOtherRows(
+            TableDefinition table, List<Long> startPositions, List<Long> endPositions, long ownRowCount) {
         return TaskGroup.mapConcurrently(
                                 IntStream.range(0, endPositions.size()).boxed().toList(),
                                 endPositions.size(),
                                 shard -> countRows(
-                                        tableId,
-                                        shard,
-                                        startPositions.get(shard),
-                                        endPositions.get(shard),
-                                        ownRowCount))
+                                        table, shard, startPositions.get(shard), endPositions.get(shard), ownRowCount))
                         .stream()
                         .mapToLong(Long::longValue)
                         .sum()
@@ -159,17 +184,24 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     }
 
     /** Stops once the count exceeds {@code limit}. */
-    private long countRows(long tableId, int shard, long startPosition, long endPosition, long limit) {
+    private long countRows(TableDefinition table, int shard, long startPosition, long endPosition, long limit) {
         long rowCount = 0;
         for (long position = startPosition; position < endPosition && rowCount <= limit; ) {
             ReadResult result = Futures.getResult(
-                    log.read(new ReadRequest(shard, position, tableId, LogClient.MAX_PAYLOAD_BYTES, READ_WAIT)));
+                    log.read(new ReadRequest(shard, position, table.id(), LogClient.MAX_PAYLOAD_BYTES, READ_WAIT)));
             rowCount += result.entries().stream()
+                    .filter(entry -> !RowChanges.isTruncated(table, entry))
                     .mapToLong(entry -> entry.rowCount())
                     .sum();
             position = result.nextPosition();
         }
         return rowCount;
+    }
+
+    private static SonmarException createRetryError(TableEntry table) {
+        return SqlState.FEATURE_NOT_SUPPORTED.toException(
+                "table \"%s\" may have changed since an earlier attempt read it, so this retry could remove rows that were not copied; check the table, and run the transaction with new keys",
+                table.definition().name());
     }
 
     private static SonmarException createConflictError(TableEntry table) {

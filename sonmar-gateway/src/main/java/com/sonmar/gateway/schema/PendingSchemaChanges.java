@@ -157,8 +157,8 @@ public final class PendingSchemaChanges {
                 .getCatalog();
     }
 
-    /** Checks and records a command. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
-    public void addCommand(SchemaCommand command, PinnedCut cut, LongPredicate hasWrites, Consumer<String> notices) {
+    /** Checks and records a command, and returns the resulting catalog. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
+    public Catalog addCommand(SchemaCommand command, PinnedCut cut, LongPredicate hasWrites, Consumer<String> notices) {
         Catalog previous = getCatalog(cut);
         CatalogDraft draft = new CatalogDraft(previous, systemTables);
         new SchemaEditor(draft, cut.getCut()::positions, notices).applyCommand(command);
@@ -197,6 +197,7 @@ public final class PendingSchemaChanges {
         if (!draft.getEdits().isEmpty()) {
             steps.add(new Step(command, null, changedTables, newLayoutTableIds, emptiedTableIds, droppedColumnIds));
         }
+        return draft.getCatalog();
     }
 
     /**
@@ -223,20 +224,24 @@ public final class PendingSchemaChanges {
         return table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
     }
 
-    /** Throws the error that a commit of all steps would give now, for a transaction that has writes. */
+    /** Throws the error that a commit of all steps would give now, for a transaction that has writes, or destroys what it has read. */
     public void checkChanges() {
         createEdits(steps, store.readLatest(), true, Suppliers.memoize(this::readEndPositions));
     }
 
     /** Applies the first {@code stepCount} steps atomically, and returns when every gateway's next cut shows them. */
-    public void commitSteps(int stepCount, boolean hasWrites, CopiedTableGuard.HeldLocks locks) {
+    public void commitSteps(int stepCount, boolean needsSameTables, CopiedTableGuard.HeldLocks locks) {
         List<Step> committed = steps.subList(0, stepCount);
+        LongPredicate isReleased = tableId -> steps.stream()
+                .skip(stepCount)
+                .noneMatch(step -> step.emptiedTableIds().contains(tableId));
         Catalog catalog = store.editCatalog(latest -> {
             List<CatalogEdit> edits = new ArrayList<>(
-                    createEdits(committed, latest, hasWrites, Suppliers.memoize(this::readEndPositions)));
-            edits.addAll(locks.createRemovals(latest));
+                    createEdits(committed, latest, needsSameTables, Suppliers.memoize(this::readEndPositions)));
+            edits.addAll(locks.createRemovals(latest, isReleased));
             return edits;
         });
+        locks.recordRemovals(isReleased);
         committed.stream()
                 .flatMap(step -> step.emptiedTableIds().stream())
                 .flatMap(tableId -> catalog.findTable(tableId).stream())
@@ -248,8 +253,8 @@ public final class PendingSchemaChanges {
     }
 
     private List<CatalogEdit> createEdits(
-            List<Step> appliedSteps, Catalog latest, boolean hasWrites, Supplier<List<Long>> endPositions) {
-        if (hasWrites) {
+            List<Step> appliedSteps, Catalog latest, boolean needsSameTables, Supplier<List<Long>> endPositions) {
+        if (needsSameTables) {
             checkNoConcurrentChange(latest);
         }
         List<CatalogEdit> edits =

@@ -1,26 +1,17 @@
 package com.sonmar.gateway.session;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.union.Cut;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
@@ -30,46 +21,31 @@ import java.util.function.LongPredicate;
 final class CommitOrder {
     private final PendingSchemaChanges schemaChanges;
     private final CopiedTableGuard guard;
+    private final TableReads reads;
     private final List<Segment> segments = new ArrayList<>();
-    private final Set<Long> readTableIds = new HashSet<>();
 
-    /** By table ID, the first cut at which a write or a query scanned it. The client may have copied a query's rows. */
-    private final Map<Long, Cut> copyCuts = new HashMap<>();
-
-    /** By table ID, the columns whose values a query or a write has used. */
-    private final SetMultimap<Long, Integer> usedColumnIds = HashMultimap.create();
-
-    /** By ID, the tables that have taken the name of a retried write's source since its first attempt. Nothing has read their rows. */
-    private final Map<Long, String> uncopiedTableNames = new HashMap<>();
+    /** The tables of the writes that depend on their target's rows. */
+    private final Set<Long> readTargetIds = new HashSet<>();
 
     /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. */
     private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds) {}
 
-    CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard) {
+    CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard, TableReads reads) {
         this.guard = guard;
         this.schemaChanges = schemaChanges;
+        this.reads = reads;
     }
 
-    void recordCopy(PlanNode.Scan scan, Cut cut) {
-        recordScan(scan);
-        copyCuts.merge(scan.table().id(), cut, CommitOrder::selectEarlierCut);
-    }
-
-    void recordReplacedSources(WriteCommand command, Catalog current) {
-        for (TableDefinition source : command.listSourceTables()) {
-            current.findTable(source.name())
-                    .map(entry -> entry.definition().id())
-                    .filter(tableId -> tableId != source.id())
-                    .ifPresent(tableId -> uncopiedTableNames.put(tableId, source.name()));
-        }
-    }
-
-    /** Throws 0A000 if the table, whose rows the transaction changes or removes, has replaced one that it has copied. */
-    void checkTableCopied(long tableId) {
-        if (uncopiedTableNames.get(tableId) instanceof String name) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "table \"%s\" was replaced since an earlier attempt copied it, so this retry could remove rows that were not copied; check the table, and run the transaction with new keys",
-                    name);
+    /** Throws 0A000 if {@code command}, the last of {@code writes}, may change rows that an earlier attempt has not copied. */
+    void checkRowsCopied(WriteTransaction writes, WriteCommand command, long rowCount) {
+        long targetId = command.table().id();
+        if (rowCount > 0
+                && reads.isUnprotected(targetId)
+                && (command.readsTargetRows()
+                        || (command.table().isKeyed()
+                                && command.listSourceTables().contains(command.table())))
+                && writes.findRetriedRowCount().isEmpty()) {
+            guard.checkUnchangedTables(reads.findReads(tableId -> tableId == targetId), countOwnRows(writes));
         }
     }
 
@@ -77,7 +53,7 @@ final class CommitOrder {
     void recordWrite(WriteTransaction writes, WriteCommand command) {
         long tableId = command.table().id();
         if (command.readsTargetRows()) {
-            readTableIds.add(tableId);
+            readTargetIds.add(tableId);
         }
         int stepCount = schemaChanges.getStepCount();
         if (segments.isEmpty() || segments.getLast().stepCount() != stepCount) {
@@ -92,18 +68,19 @@ final class CommitOrder {
 
     void clear() {
         segments.clear();
-        readTableIds.clear();
-        copyCuts.clear();
-        usedColumnIds.clear();
-        uncopiedTableNames.clear();
+        readTargetIds.clear();
     }
 
     void commitSchemaChanges() {
         int stepCount = schemaChanges.getStepCount();
+        // Steps are replayed by name, so they must still find the tables that are checked.
+        boolean needsSameTables = !reads.findReads(this::losesRows).isEmpty();
+        if (needsSameTables) {
+            schemaChanges.checkChanges();
+        }
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
-            guard.lockUnchangedTables(takeEmptiedTableCuts(stepCount), _ -> 0, locks);
-            guard.lockUnchangedTables(findDroppedColumnCuts(stepCount), _ -> 0, locks);
-            schemaChanges.commitSteps(stepCount, false, locks);
+            guard.lockUnchangedTables(reads.findReads(this::isEmptied), reads::getAppendedRowCount, locks);
+            commitSteps(stepCount, needsSameTables, reads::getAppendedRowCount, locks);
         }
     }
 
@@ -111,18 +88,16 @@ final class CommitOrder {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
+        Set<Long> readTableIds =
+                Sets.union(readTargetIds, reads.findReads(_ -> true).keySet());
+        LongUnaryOperator ownRowCounts = countOwnRows(writes);
         schemaChanges.checkChanges();
-        uncopiedTableNames.keySet().stream()
-                .filter(tableId -> schemaChanges.emptiesTable(totalStepCount, tableId))
-                .forEach(this::checkTableCopied);
-        writes.skipAppliedWrites(tableId -> schemaChanges.emptiesTable(totalStepCount, tableId)
-                || schemaChanges.dropsColumn(totalStepCount, tableId, usedColumnIds.get(tableId)));
-        // A table's own writes precede its lock, so a conflict that is only found then leaves them committed.
-        guard.checkUnchangedTables(findDroppedColumnCuts(totalStepCount), _ -> 0);
-        try {
+        writes.skipAppliedWrites(this::losesRows);
+        guard.checkUnchangedTables(reads.findReads(this::losesRows), ownRowCounts);
+        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
-                int requiredEnd = findRequiredEnd(committedStepCount);
+                int requiredEnd = findRequiredEnd(committedStepCount, readTableIds);
                 int end = start;
                 while (end < segments.size()
                         && (end < requiredEnd || isStaged(segments.get(end)))
@@ -137,13 +112,12 @@ final class CommitOrder {
                     visibleStart++;
                 }
                 writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
-                try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
-                    guard.lockUnchangedTables(takeEmptiedTableCuts(stepCount), writes::getAppendedRowCount, locks);
-                    writes.commitUpTo(getWriteMarker(end, endMarker));
-                    hasVisibleChange |= visibleStart < end;
-                    guard.lockUnchangedTables(findDroppedColumnCuts(stepCount), writes::getAppendedRowCount, locks);
-                    schemaChanges.commitSteps(stepCount, true, locks);
+                if (committedStepCount == 0) {
+                    guard.lockUnchangedTables(reads.findReads(this::isEmptied), ownRowCounts, locks);
                 }
+                writes.commitUpTo(getWriteMarker(end, endMarker));
+                hasVisibleChange |= visibleStart < end;
+                commitSteps(stepCount, true, ownRowCounts, locks);
                 hasVisibleChange = true;
                 start = end;
             }
@@ -164,41 +138,36 @@ final class CommitOrder {
         return segmentIndex < segments.size() ? segments.get(segmentIndex).writeMarker() : endMarker;
     }
 
-    private void recordScan(PlanNode.Scan scan) {
-        readTableIds.add(scan.table().id());
-        scan.columns().stream()
-                .filter(column -> column >= 0)
-                .forEach(column -> usedColumnIds.put(
-                        scan.table().id(), scan.table().columns().get(column).id()));
+    /** A table that loses a column is locked only here, since the transaction's own writes to it must precede the lock. */
+    private void commitSteps(
+            int stepCount, boolean needsSameTables, LongUnaryOperator ownRowCounts, CopiedTableGuard.HeldLocks locks) {
+        guard.lockUnchangedTables(
+                reads.findReads(tableId -> dropsUsedColumn(stepCount, tableId) && !isEmptied(tableId)),
+                ownRowCounts,
+                locks);
+        reads.removeTables(tableId -> schemaChanges.emptiesTable(stepCount, tableId));
+        schemaChanges.commitSteps(stepCount, needsSameTables, locks);
     }
 
-    /** Removes and returns the cuts of the tables that were read, and that the next {@code stepCount} steps drop or truncate. */
-    private Map<Long, Cut> takeEmptiedTableCuts(int stepCount) {
-        Map<Long, Cut> readCuts = findReadCuts(tableId -> schemaChanges.emptiesTable(stepCount, tableId));
-        copyCuts.keySet().removeAll(readCuts.keySet());
-        return readCuts;
+    private LongUnaryOperator countOwnRows(WriteTransaction writes) {
+        return tableId -> reads.getAppendedRowCount(tableId) + writes.getAppendedRowCount(tableId);
     }
 
-    /** Returns the cuts of the tables from which the next {@code stepCount} steps drop a column that was used. */
-    private Map<Long, Cut> findDroppedColumnCuts(int stepCount) {
-        return findReadCuts(tableId -> schemaChanges.dropsColumn(stepCount, tableId, usedColumnIds.get(tableId)));
+    /** Returns whether an uncommitted step removes the table's rows, or values that were used. */
+    private boolean losesRows(long tableId) {
+        return isEmptied(tableId) || dropsUsedColumn(schemaChanges.getStepCount(), tableId);
     }
 
-    private Map<Long, Cut> findReadCuts(LongPredicate isSelected) {
-        Map<Long, Cut> readCuts = new TreeMap<>(copyCuts);
-        readCuts.keySet().removeIf(tableId -> !isSelected.test(tableId));
-        return readCuts;
+    private boolean isEmptied(long tableId) {
+        return schemaChanges.emptiesTable(schemaChanges.getStepCount(), tableId);
     }
 
-    private static Cut selectEarlierCut(Cut first, Cut second) {
-        boolean isFirstEarlier = first.catalogVersion() < second.catalogVersion()
-                || Streams.zip(first.positions().stream(), second.positions().stream(), Long::compare)
-                        .anyMatch(order -> order < 0);
-        return isFirstEarlier ? first : second;
+    private boolean dropsUsedColumn(int stepCount, long tableId) {
+        return schemaChanges.dropsColumn(stepCount, tableId, reads.getUsedColumnIds(tableId));
     }
 
     /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read. */
-    private int findRequiredEnd(int committedStepCount) {
+    private int findRequiredEnd(int committedStepCount, Set<Long> readTableIds) {
         int lastStepIndex = committedStepCount + schemaChanges.findLastLayoutChange(readTableIds);
         return (int) segments.stream()
                 .filter(segment -> lastStepIndex >= committedStepCount && segment.stepCount() <= lastStepIndex)

@@ -10,6 +10,7 @@ import com.sonmar.ingest.WriteTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The writes of a write group from the first one that reads a table which the group has written. They are first evaluated on the
@@ -45,8 +46,9 @@ final class DeferredWrites {
         return rowCount;
     }
 
-    /** Commits the group, whose first {@code reportedCount} row counts the client has received, and returns all row counts. */
-    List<Long> commitGroup(WriteTransaction transaction, int reportedCount) {
+    /** Commits the group, whose first {@code reportedCount} row counts the client has received, and returns all row counts.
+     * {@code checkWrite} gets each write that is evaluated again, with its row count. */
+    List<Long> commitGroup(WriteTransaction transaction, int reportedCount, ObjLongConsumer<WriteCommand> checkWrite) {
         if (writes.isEmpty()) {
             return reportedCount == 0 ? transaction.commit() : transaction.commitReportedCounts();
         }
@@ -64,7 +66,7 @@ final class DeferredWrites {
                 if (readsBufferedRows(transaction, command, write.options())) {
                     rowCounts.addAll(transaction.commitStage(false));
                 }
-                transaction.add(command, write.options());
+                checkWrite.accept(command, transaction.add(command, write.options()));
             }
             rowCounts.addAll(transaction.commit());
             for (int index = startIndex; index < reportedCount; index++) {

@@ -24,15 +24,9 @@ import org.jspecify.annotations.Nullable;
 record SchemaStatements(GatewaySession session) {
     void runCommand(SchemaCommand command) {
         Transaction transaction = startStatement(command.getTag());
-        transaction
-                .getSchemaChanges()
-                .addCommand(
-                        command instanceof SchemaCommand.CreateView view
-                                ? view.withTimeZone(session.getTimeZone())
-                                : command,
-                        session.getCuts().getSharedCut(),
-                        transaction::hasWrites,
-                        this::sendNotice);
+        transaction.addSchemaCommand(
+                command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command,
+                this::sendNotice);
         finishStatement();
     }
 
@@ -122,7 +116,7 @@ record SchemaStatements(GatewaySession session) {
 
     private void finishStatement() {
         if (!session.getTransaction().isInBlock()) {
-            session.getTransaction().commitChanges();
+            session.getTransaction().commitSchemaStatement();
         }
     }
 

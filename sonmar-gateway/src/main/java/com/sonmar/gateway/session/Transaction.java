@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
@@ -11,14 +12,19 @@ import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.security.User;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteOutcome;
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,7 @@ final class Transaction {
     private final List<String> tagPrefixes = new ArrayList<>();
 
     private final PendingSchemaChanges schemaChanges;
+    private final TableReads reads = new TableReads();
     private final CommitOrder commitOrder;
     private final DeferredWrites deferredWrites = new DeferredWrites();
     private final Cursors cursors = new Cursors();
@@ -56,6 +63,9 @@ final class Transaction {
     /** The number of the write group's tags that the client has received. */
     private int reportedTagCount;
 
+    /** The marker after the write group's first write, if that is a retry whose rows the session's TRUNCATE has removed; else 0. */
+    private int reloadMarker;
+
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
 
@@ -66,13 +76,14 @@ final class Transaction {
             int statementCount,
             long rowCount,
             int schemaStepCount,
+            Map<String, Long> readTableNames,
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), user);
-        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard());
+        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard(), reads);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -138,6 +149,7 @@ final class Transaction {
                 tagPrefixes.size(),
                 provisionalRowCount,
                 schemaChanges.getStepCount(),
+                reads.copyNames(),
                 cursors.getOpenedCount(),
                 variables.copyChanges()));
     }
@@ -189,8 +201,8 @@ final class Transaction {
                         "cannot read table \"%s\" while this transaction has buffered writes to it; COMMIT first",
                         table.name());
             }
-            if (cut != null && isInBlock()) {
-                commitOrder.recordCopy(scan, cut);
+            if (cut != null) {
+                reads.recordQuery(scan, cut);
             }
         }
     }
@@ -206,6 +218,29 @@ final class Transaction {
 
     /** Validates and buffers a write, and returns its tag with the provisional row count. */
     String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
+        return runKeepingReload(() -> bufferWrite(tagPrefix, command, options));
+    }
+
+    void addSchemaCommand(SchemaCommand command, Consumer<String> notices) {
+        Catalog previous = schemaChanges.getCatalog(cuts.getSharedCut());
+        reads.recordSchemaChange(
+                previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));
+    }
+
+    /** Outside a block a TRUNCATE commits at once. A retry that is refused after it must still store the removed rows again. */
+    private <T> T runKeepingReload(Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (SonmarException e) {
+            if (reloadMarker > 0 && !isInBlock() && e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
+                requireNonNull(writes).rollBackTo(reloadMarker);
+                writes.commit();
+            }
+            throw e;
+        }
+    }
+
+    private String bufferWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
         if (command.readsTargetRows()) {
             checkLayoutUnchanged(command.table());
         }
@@ -216,16 +251,17 @@ final class Transaction {
         long rowCount = isInBlock()
                 ? writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null)
                 : deferredWrites.addWrite(writes, command, options);
-        if (!hasDeferredWrites()) {
-            for (PlanNode.Scan scan : command.listUsedColumns()) {
-                commitOrder.recordCopy(scan, writes.getLastReadCut());
-            }
-        }
-        if (rowCount > 0 && command.readsTargetRows()) {
-            commitOrder.checkTableCopied(command.table().id());
-        }
+        reads.recordWrite(writes, command);
+        commitOrder.checkRowsCopied(writes, command, rowCount);
         if (options.idempotencyKey() != null) {
-            commitOrder.recordReplacedSources(command, schemaChanges.getCatalog(cuts.getSharedCut()));
+            reads.recordReplacedTables(schemaChanges.getCatalog(cuts.getSharedCut()));
+            if (!isInBlock()
+                    && tagPrefixes.isEmpty()
+                    && writes.findRetriedRowCount().isPresent()
+                    && options.statement() instanceof WriteOptions.Statement statement
+                    && statement.truncation() == WriteOptions.Truncation.COMMITTED) {
+                reloadMarker = writes.createSavepoint();
+            }
             deleteDigestsByTableId.remove(command.table().id());
         } else if (command instanceof WriteCommand.Delete && options.statement() != null) {
             deleteDigestsByTableId.put(command.table().id(), options.statement().digest());
@@ -250,7 +286,10 @@ final class Transaction {
     /** Appends the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
         long startNanos = System.nanoTime();
-        List<Long> rowCounts = deferredWrites.commitGroup(requireNonNull(writes), reportedTagCount);
+        WriteTransaction group = requireNonNull(writes);
+        List<Long> rowCounts = runKeepingReload(() -> deferredWrites.commitGroup(
+                group, reportedTagCount, (command, rowCount) -> commitOrder.checkRowsCopied(group, command, rowCount)));
+        reads.recordCommit(group);
         services.metrics()
                 .recordWrite(
                         startNanos,
@@ -273,8 +312,20 @@ final class Transaction {
         releaseResources();
     }
 
+    /** Commits DDL outside a block. A conflict is not 40001 if a rerun of the message would store its earlier writes twice. */
+    void commitSchemaStatement() {
+        boolean hasAppendedRows = reads.hasAppendedRows();
+        try {
+            commitChanges();
+        } catch (SonmarException e) {
+            throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
+                    ? WriteOutcome.toUnknownOutcome(e)
+                    : e;
+        }
+    }
+
     /** Commits the DDL and the buffered writes. */
-    void commitChanges() {
+    private void commitChanges() {
         long startNanos = System.nanoTime();
         if (schemaChanges.getStepCount() > 0) {
             cuts.releaseSharedCut();
@@ -288,6 +339,7 @@ final class Transaction {
         }
         if (writes != null) {
             services.metrics().recordWrite(startNanos, provisionalRowCount);
+            reads.recordCommit(writes);
             closeWrites();
         }
     }
@@ -315,6 +367,9 @@ final class Transaction {
         }
         tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
         provisionalRowCount = savepoint.rowCount();
+        if (schemaChanges.getStepCount() > savepoint.schemaStepCount()) {
+            reads.restoreNames(savepoint.readTableNames());
+        }
         schemaChanges.rollBackTo(savepoint.schemaStepCount());
         cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
@@ -343,12 +398,14 @@ final class Transaction {
         schemaChanges.rollBackTo(0);
         variables.discardChanges();
         cuts.releaseAll();
+        reads.removeTables(_ -> true);
         closeWrites();
     }
 
     private void closeWrites() {
         tagPrefixes.clear();
         reportedTagCount = 0;
+        reloadMarker = 0;
         commitOrder.clear();
         deferredWrites.clear();
         provisionalRowCount = 0;

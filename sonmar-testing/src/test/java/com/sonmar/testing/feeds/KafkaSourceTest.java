@@ -24,6 +24,8 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
@@ -53,6 +55,27 @@ class KafkaSourceTest extends KafkaFixture {
                 .startsWith("column \"amount\", value \"ten\"");
         waitUntilTrue(
                 "SELECT rejected_count = 9 AND lag = 0 AND offsets = '0:11' FROM sonmar.kafka_tasks WHERE source_name = 'mixed'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reject, 2, 0 42703; 2 22P02", "ignore, 1; 2, 2 22P02"})
+    void pendingBatchTreatsACopiedAndDroppedColumnAsUnknown(String policy, String expectedIds, String expectedErrors)
+            throws Exception {
+        String name = "migrated_" + policy;
+        createTableAndTopic(name, "id bigint, amount bigint");
+        createSource(name, ", paused = true, unknown_fields = '" + policy + "'");
+        broker.sendValues(name, 0, "{\"id\": 1, \"amount\": 10}", "{\"id\": 2}", "invalid");
+        String address = queryText("SHOW sonmar.metadata_address");
+        Map<String, Object> layout = StoredSources.readLayout(address, name, policy.equals("ignore"));
+        cluster.execute("BEGIN; TABLE %s; ALTER TABLE %1$s DROP amount; COMMIT".formatted(name));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            StoredSources.writePendingBatch(address, name, 3, layout);
+            cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+
+            assertThat(queryText("SELECT id FROM " + name + " ORDER BY 1")).isEqualTo(expectedIds);
+            assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
+                    .isEqualTo(expectedErrors);
+        }
     }
 
     @Test

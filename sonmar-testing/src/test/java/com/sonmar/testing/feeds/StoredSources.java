@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Reads the metadata of a source, and writes it in earlier format versions. */
 final class StoredSources {
@@ -36,6 +37,13 @@ final class StoredSources {
 
     /** Gives the one task of a paused source a pending batch 1 of format version 1, with the first offsets of partition 0. */
     static void writePendingBatch(String metadataAddress, String name, int recordCount) {
+        writePendingBatch(metadataAddress, name, recordCount, Map.of());
+    }
+
+    /** @param layout a result of {@link #readLayout} */
+    static void writePendingBatch(String metadataAddress, String name, int recordCount, Map<String, Object> layout) {
+        Map<String, Object> batch = new HashMap<>(layout);
+        batch.putAll(Map.of("startOffsets", Map.of(0, 0), "recordCount", recordCount));
         Map<String, Object> progress = Map.of(
                 "formatVersion",
                 1,
@@ -46,7 +54,7 @@ final class StoredSources {
                 "leaderEpochs",
                 Map.of(),
                 "pendingBatch",
-                Map.of("startOffsets", Map.of(0, 0), "recordCount", recordCount),
+                batch,
                 "recordCount",
                 recordCount);
         await().atMost(Duration.ofMinutes(1))
@@ -60,6 +68,18 @@ final class StoredSources {
                                         .orElseThrow()
                                         .version(),
                                 progress)));
+    }
+
+    /** Returns the fields in which a pending batch of format version 1 has the source's current tables. */
+    static Map<String, Object> readLayout(String metadataAddress, String name, boolean ignoresUnknownFields) {
+        return callWithMetadata(metadataAddress, metadata -> {
+            Catalog catalog = metadata.getCatalogStore().readLatest();
+            KafkaSource source = getSource(catalog, name);
+            return Map.of(
+                    "table", catalog.getTable(source.tableId()).definition(),
+                    "errorTable", catalog.getTable(source.errorTableId()).definition(),
+                    "ignoresUnknownFields", ignoresUnknownFields);
+        });
     }
 
     /** Makes a new paused source a Debezium source with two tasks, each with a pending batch of offset 1 of its partition. */
@@ -98,12 +118,18 @@ final class StoredSources {
 
     private static <T> T callWithRegister(
             String metadataAddress, String name, BiFunction<RegisterStore, String, T> action) {
+        return callWithMetadata(
+                metadataAddress,
+                metadata -> action.apply(
+                        metadata.getRegisterStore(),
+                        getSource(metadata.getCatalogStore().readLatest(), name).streamName() + "-0"));
+    }
+
+    private static <T> T callWithMetadata(String metadataAddress, Function<ZooKeeperMetadataClient, T> action) {
         Settings settings = new Settings(Map.of(MetadataSettings.SERVERS.key(), metadataAddress));
         try (NettyTransport transport = new NettyTransport(settings);
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("test", settings, transport)) {
-            return action.apply(
-                    metadata.getRegisterStore(),
-                    getSource(metadata.getCatalogStore().readLatest(), name).streamName() + "-0");
+            return action.apply(metadata);
         }
     }
 

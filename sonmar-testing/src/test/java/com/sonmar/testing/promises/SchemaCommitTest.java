@@ -160,7 +160,7 @@ class SchemaCommitTest extends TwoSessionFixture {
         first.execute(transaction + "; COMMIT");
         second.execute("INSERT INTO source VALUES (2, 20)");
         first.execute(transaction);
-        first.assertFails("40001", "COMMIT");
+        first.assertFails("0A000", "COMMIT");
         assertRows("source", "2:20");
         assertRows("target", "1:10");
     }

@@ -13,6 +13,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.WriteLock;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
@@ -50,6 +51,11 @@ final class ImportWriter {
     private final Consumer<String> progress;
     private final List<WrittenFile> pendingFiles = new ArrayList<>();
     private final List<ImportLedger.Source> pendingSources = new ArrayList<>();
+    private final List<WriteLock> ownLocks = new ArrayList<>();
+
+    /** {@code table} without the dropped columns that a commit has checked. */
+    private TableDefinition uncheckedTable;
+
     private long writtenRowCount;
     private int committedSourceCount;
     private long lastCommitNanos = System.nanoTime();
@@ -69,6 +75,7 @@ final class ImportWriter {
         this.log = log;
         this.archive = archive;
         this.table = table;
+        uncheckedTable = table;
         this.plannedTruncateVersion = plannedTruncateVersion;
         this.progress = progress;
         locations = new ObjectLocations(
@@ -151,9 +158,12 @@ final class ImportWriter {
     private Catalog commitChange(
             Set<ImportLedger.Source> replacedSources, ImportLedger.Copies copies, WriterPool pool) {
         for (int attempt = 1; ; attempt++) {
+            List<Column> headColumns = List.of();
             try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
-                TableEntry head =
-                        metadata.getCatalogStore().getVersion(pin.getVersion()).getTable(table.id());
+                Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
+                TableEntry head = catalog.getTable(table.id());
+                headColumns = head.definition().columns();
+                checkNoColumnCopied(catalog);
                 if (head.definition().truncateVersion() != plannedTruncateVersion) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                             "table \"%s\" was truncated during the import; run the import again", table.name());
@@ -169,7 +179,7 @@ final class ImportWriter {
                         : committer.commitChange(head, change);
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SERIALIZATION_FAILURE
-                        || replacedSources.isEmpty()
+                        || (replacedSources.isEmpty() && readLatestColumns().equals(headColumns))
                         || attempt == MAX_COMMIT_ATTEMPT_COUNT) {
                     throw e;
                 }
@@ -177,11 +187,36 @@ final class ImportWriter {
         }
     }
 
+    private List<Column> readLatestColumns() {
+        return metadata.getCatalogStore()
+                .readLatest()
+                .getTable(table.id())
+                .definition()
+                .columns();
+    }
+
+    private void checkNoColumnCopied(Catalog catalog) {
+        List<Column> copiedColumns =
+                new WriteLocks(metadata.getCatalogStore()).listCopiedColumns(uncheckedTable, catalog, ownLocks);
+        if (!copiedColumns.isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "column \"%s\" of table \"%s\" was dropped during the import; run the import again",
+                    copiedColumns.getFirst().name(), table.name());
+        }
+        List<Integer> columnIds = catalog.getTable(table.id()).definition().columns().stream()
+                .map(Column::id)
+                .toList();
+        uncheckedTable = table.withColumns(table.columns().stream()
+                .filter(column -> columnIds.contains(column.id()))
+                .toList());
+    }
+
     /** The lock holds back a write that would land between the check and the barrier, and hide an imported row that it has not read. */
     private Catalog commitWithoutLoggedWrite(TableEntry head, SnapshotChange change) {
         WriteLocks locks = new WriteLocks(metadata.getCatalogStore());
         Catalog locked = locks.addLocks(List.of(table.id()));
         WriteLock lock = locked.getWriteLocks().getLast();
+        ownLocks.add(lock);
         try {
             Futures.getResult(log.writeBarrier(locked.getContentVersion()));
             checkNoLoggedWrite(archive, log, head);

@@ -1,0 +1,225 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** TRUNCATE, DROP TABLE and DROP COLUMN of what a transaction or message has read. */
+class DestructiveCommitTest extends TwoSessionFixture {
+    private static final String SET_KEY = "SET sonmar.idempotency_key = 'key';";
+    private static final String COPY = "INSERT INTO target SELECT id, n FROM source;";
+    private static final String CREATE_SOURCE = "CREATE TABLE source (id int PRIMARY KEY, n bigint);";
+    private static final String FIRST_INSERT = "INSERT INTO source VALUES (1, 10);";
+    private static final String SECOND_INSERT = "INSERT INTO source VALUES (2, 20);";
+    private static final String PUBLISH = "BEGIN; TRUNCATE target;" + SET_KEY + COPY + "TRUNCATE source;";
+    private static final String MIGRATION = "BEGIN;" + COPY + "ALTER TABLE source DROP n; COMMIT";
+    private static final String SWAP = "ALTER TABLE source RENAME TO first_copy; ALTER TABLE target RENAME TO source;"
+            + "ALTER TABLE first_copy RENAME TO target;";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE source",
+                "DROP TABLE source",
+                "ALTER TABLE source DROP n",
+                "ALTER TABLE source RENAME TO first_copy; DROP TABLE first_copy"
+            })
+    void keepsATableThatReplacedTheCopiedOne(String removal) throws SQLException {
+        first.execute("BEGIN;" + COPY);
+        second.execute("DROP TABLE source;" + CREATE_SOURCE + SECOND_INSERT);
+        first.assertFails("40001", removal + "; COMMIT");
+        assertRows("source", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE source;", "ALTER TABLE source RENAME TO first_copy;"})
+    void keepsATableThatReplacedTheQueriedOneBeforeTheCommit(String removal) throws SQLException {
+        first.execute("BEGIN; TABLE source; TRUNCATE source");
+        second.execute(removal + CREATE_SOURCE + SECOND_INSERT);
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "2:20");
+    }
+
+    @Test
+    void retriedPublicationKeepsItsTarget() throws SQLException {
+        first.execute(FIRST_INSERT);
+        first.execute(PUBLISH + "COMMIT");
+        first.execute(PUBLISH + "COMMIT");
+        assertRows("target", "1:10");
+
+        second.execute(SECOND_INSERT);
+        first.assertFails("0A000", PUBLISH + "COMMIT");
+        assertRows("target", "1:10");
+        assertRows("source", "2:20");
+    }
+
+    @Test
+    void publicationBesideAWriteChangesNothing() throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10)");
+        first.execute(PUBLISH);
+        second.execute(SECOND_INSERT);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "1:10");
+
+        first.execute(PUBLISH + "COMMIT");
+        assertRows("target", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE source",
+                "DROP TABLE source",
+                "ALTER TABLE source DROP n",
+                "SELECT 1; DELETE FROM source",
+                "SELECT 1; INSERT INTO source SELECT id, 0 FROM source",
+                "UPDATE source SET n = 0 WHERE -id IN (SELECT id FROM target); BEGIN; TRUNCATE source; COMMIT"
+            })
+    void retriedMessageRemovesNoUncopiedRow(String removal) throws SQLException {
+        first.execute(FIRST_INSERT);
+        first.execute(SET_KEY + COPY);
+        second.execute(SECOND_INSERT);
+        first.assertFails("0A000", SET_KEY + COPY + removal);
+        assertRows("source", "1:10 2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE source", "SELECT 1; DELETE FROM source"})
+    void retriedMessageRemovesNoRowThatItsSkippedUpdateHasNotRead(String removal) throws SQLException {
+        String message = "UPDATE target SET n = source.n FROM source WHERE source.id = target.id;" + SET_KEY
+                + "INSERT INTO target VALUES (3, 0);" + removal;
+        first.execute(FIRST_INSERT + "INSERT INTO target VALUES (1, 0), (2, 0)");
+        first.execute(message);
+        first.execute(message);
+        second.execute(SECOND_INSERT);
+        first.assertFails("0A000", message);
+        assertRows("source", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SET_KEY + COPY + "TRUNCATE source",
+                SET_KEY + COPY + "SELECT 1; DELETE FROM source",
+                FIRST_INSERT + SET_KEY + COPY + "TRUNCATE source",
+                "TRUNCATE source;" + FIRST_INSERT + "TABLE source;" + SET_KEY + COPY + "TRUNCATE source",
+                "DROP TABLE IF EXISTS source;" + CREATE_SOURCE + FIRST_INSERT + SET_KEY + COPY + "DROP TABLE source",
+                "CREATE TABLE first_copy AS TABLE source;" + SET_KEY
+                        + "INSERT INTO target TABLE first_copy; DROP TABLE first_copy"
+            })
+    void retriedMessageRemovesItsOwnRows(String message) throws SQLException {
+        first.execute(FIRST_INSERT);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            first.execute(message);
+            assertRows("target", "1:10");
+        }
+    }
+
+    @Test
+    void messageKeepsARowThatArrivesAfterItsCopy() throws SQLException {
+        first.execute(FIRST_INSERT);
+        executeAtNextUpload(SECOND_INSERT, ".parquet");
+        first.assertFails("40003", COPY + "CALL sonmar.tier('target'); TRUNCATE source");
+        assertRows("source", "1:10 2:20");
+    }
+
+    @Test
+    void retriedMessageCompletesItsMigration() throws SQLException {
+        String update = SET_KEY + "UPDATE source SET m = n;";
+        first.execute(FIRST_INSERT + "ALTER TABLE source ADD m bigint;" + update);
+        first.execute(update + "ALTER TABLE source DROP n");
+        assertRows("source", "1:10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE source;" + SECOND_INSERT + "UPDATE source SET n = 0; DELETE FROM source WHERE id = 1;",
+                "TABLE source; TRUNCATE source;" + SECOND_INSERT + COPY,
+                "ALTER TABLE source ADD m bigint; UPDATE source SET m = n; ALTER TABLE source DROP n;",
+                "CREATE TABLE first_copy AS TABLE source; DROP TABLE source; ALTER TABLE first_copy RENAME TO source; TABLE source;",
+                "TABLE source; CALL sonmar.tier('source');",
+                COPY + SWAP,
+                "TABLE target; BEGIN; SAVEPOINT s;" + SWAP + "ROLLBACK TO s;"
+            })
+    void ownChangesAreNoConflict(String changes) throws SQLException {
+        first.execute(FIRST_INSERT + changes + "TRUNCATE source; COMMIT");
+        assertRows("source", "");
+    }
+
+    @Test
+    void retryKeepsAColumnOfAReplacedSource() throws SQLException {
+        first.execute(SET_KEY + MIGRATION);
+        second.execute("DROP TABLE source;" + CREATE_SOURCE + SECOND_INSERT);
+        first.assertFails("0A000", SET_KEY + MIGRATION);
+        assertRows("source", "2:20");
+    }
+
+    @Test
+    void refusedRetryReloadsTheTableThatItsMessageTruncated() throws SQLException {
+        String message = "TRUNCATE target;" + SET_KEY + COPY + "DELETE FROM source";
+        first.execute(FIRST_INSERT);
+        first.execute(message);
+        second.execute("DROP TABLE source;" + CREATE_SOURCE + SECOND_INSERT);
+        first.assertFails("0A000", message);
+        assertRows("target", "1:10");
+        assertRows("source", "2:20");
+    }
+
+    @Test
+    void writeFailsWithAValueForAColumnThatWasCopiedAndDropped() throws SQLException {
+        second.execute("BEGIN; INSERT INTO target VALUES (3, 30);" + SECOND_INSERT);
+        first.execute(MIGRATION);
+        second.assertFails("40001", "COMMIT");
+        assertRows("source", "");
+        assertRows("target", "");
+    }
+
+    @Test
+    void writeSucceedsWithoutAValueForTheCopiedColumn() throws SQLException {
+        second.execute("BEGIN; INSERT INTO source (id) VALUES (2)");
+        first.execute(MIGRATION);
+        second.execute("COMMIT");
+        assertRows("source", "2");
+    }
+
+    @Test
+    void writeSucceedsAfterAPlainDropColumn() throws SQLException {
+        second.execute("BEGIN;" + SECOND_INSERT);
+        first.execute("ALTER TABLE source DROP n");
+        second.execute("COMMIT");
+        assertRows("source", "2");
+    }
+
+    @Test
+    void importFailsAfterAColumnWasCopiedAndDropped(@TempDir Path directory) throws SQLException {
+        executeAtNextUpload(MIGRATION, ".parquet");
+        assertThatThrownBy(() -> importRow(directory, "source", 1, 10))
+                .hasMessageContaining("dropped during the import");
+        assertRows("source", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", ".metadata.json"})
+    void importSucceedsAfterAPlainDropColumn(String suffix, @TempDir Path directory) throws SQLException, IOException {
+        executeAtNextUpload("ALTER TABLE source DROP n", suffix);
+        importRow(directory, "source", 1, 10);
+        assertRows("source", "1");
+    }
+
+    private static void executeAtNextUpload(String sql, String pathSuffix) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        database.setUploadListener(path -> {
+            if (path.endsWith(pathSuffix) && !hasRun.getAndSet(true)) {
+                database.execute(sql);
+            }
+        });
+    }
+}
