@@ -22,7 +22,7 @@ A write that depends on a write with a key is applied once too, and the evidence
 
 A write with a key keeps its first attempt's source rows and time, and the writes that run again read new ones. If they share an input, the result may be that of no single run: a sweep
 deletes the loaded rows, or a watermark passes rows that were not copied. `CutDependencies` finds such pairs from their inputs, whatever their kind of statement, and refuses the retry before its first append
-unless the difference is proven harmless: the common table has the same rows at both cuts, or the second write replaces no row that matters.
+unless the difference is proven harmless: the common table has the same rows at both cuts, or the second write replaces no row that matters. Each write group of a message inherits the retried writes of the earlier ones.
 
 Evaluating the other writes at the first attempt's cut was rejected: a second copy of a moved table would be stored twice. A dependency through the client stays invisible, such as a bound that it has queried and sends as a constant.
 

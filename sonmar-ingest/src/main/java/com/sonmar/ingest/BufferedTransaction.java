@@ -67,7 +67,6 @@ final class BufferedTransaction implements WriteTransaction {
     private boolean usable = true;
     private boolean isCommitted;
     private boolean isPreview;
-    private boolean hasCheckedDependencies;
 
     /** Whether a retry has skipped writes. That decision has seen all stages, so no stage repeats it. */
     private boolean hasSkippedWrites;
@@ -175,10 +174,7 @@ final class BufferedTransaction implements WriteTransaction {
     public Set<Integer> skipAppliedWrites(LongPredicate losesRows) {
         try {
             Set<Integer> skippedIndexes = RetriedMoves.selectSkippedWrites(coverageByTableId, losesRows, memory);
-            if (!hasCheckedDependencies) {
-                dependencies.checkWrites(skippedIndexes, getCountChange(true));
-                hasCheckedDependencies = true;
-            }
+            dependencies.checkWrites(skippedIndexes, getCountChange(true));
             for (int writeIndex : skippedIndexes) {
                 if (writeIndex < appendedWriteCount) {
                     throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
@@ -191,6 +187,11 @@ final class BufferedTransaction implements WriteTransaction {
         } catch (SonmarException e) {
             throw translateFailureBeforeAppend(e);
         }
+    }
+
+    @Override
+    public void inheritRetriedWrites(WriteTransaction previous) {
+        dependencies.inheritRetriedWrites(((BufferedTransaction) previous).dependencies);
     }
 
     @Override
@@ -305,7 +306,7 @@ final class BufferedTransaction implements WriteTransaction {
         rowsByTableId.clear();
         coverageByTableId.clear();
         skippedRows.clear();
-        dependencies.rollBackTo(0);
+        dependencies.releaseWrites();
         releaseCuts();
         totalMemory.close();
         permit.close();

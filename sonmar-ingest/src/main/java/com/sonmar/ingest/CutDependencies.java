@@ -18,19 +18,38 @@ import org.jspecify.annotations.Nullable;
  * the difference between the cuts is proven harmless.
  */
 final class CutDependencies {
+    private static final int EARLIER_GROUP_INDEX = -1;
+
     private final CutComparison comparison;
     private final List<Entry> entries = new ArrayList<>();
 
     /** By table ID, the keys that were unused at their preview, and on whose writes others depend. */
     private final SetMultimap<Long, String> previewedKeys = HashMultimap.create();
 
+    /** The retried writes of the message so far, without their rows. */
+    private final List<Entry> retriedEntries = new ArrayList<>();
+
+    private boolean hasCheckedWrites;
+
+    /** @param inheritedCut the first attempt's cut of a write in an earlier write group, if it is known */
     private record Entry(
             int writeIndex,
             BufferedWrite write,
             CutEvaluator cut,
             CutInputs inputs,
             @Nullable String clientKey,
-            boolean readsTargetRows) {
+            boolean readsTargetRows,
+            @Nullable Cut inheritedCut) {
+        @Nullable
+        Cut findFirstCut() {
+            return write instanceof RegisteredWrite keyed ? keyed.findRegisteredCut() : inheritedCut;
+        }
+
+        Entry toEarlierGroup() {
+            return new Entry(
+                    EARLIER_GROUP_INDEX, new SkippedWrite(0), cut, inputs, clientKey, readsTargetRows, findFirstCut());
+        }
+
         TableDefinition getTable() {
             return cut.getTable();
         }
@@ -41,7 +60,9 @@ final class CutDependencies {
 
         /** Returns whether an earlier attempt has determined the write's rows. */
         boolean isRetried(Set<Integer> skippedIndexes) {
-            return skippedIndexes.contains(writeIndex) || (write instanceof RegisteredWrite keyed && keyed.isRetry());
+            return writeIndex == EARLIER_GROUP_INDEX
+                    || skippedIndexes.contains(writeIndex)
+                    || (write instanceof RegisteredWrite keyed && keyed.isRetry());
         }
 
         boolean hasNewRows(Set<Integer> skippedIndexes) {
@@ -77,7 +98,7 @@ final class CutDependencies {
                         && inputs.scans().isEmpty()
                         && entries.getLast().inputs().equals(inputs);
         if (!isRedundant) {
-            entries.add(new Entry(writeIndex, write, cut, inputs, clientKey, command.readsTargetRows()));
+            entries.add(new Entry(writeIndex, write, cut, inputs, clientKey, command.readsTargetRows(), null));
         }
     }
 
@@ -87,8 +108,28 @@ final class CutDependencies {
         }
     }
 
-    /** Throws 0A000 if the writes cannot be applied safely. Call it before the first append, while those of all stages are recorded. */
+    void inheritRetriedWrites(CutDependencies previous) {
+        entries.addAll(previous.retriedEntries);
+    }
+
+    void releaseWrites() {
+        entries.clear();
+    }
+
+    /** Throws 0A000 if the writes cannot be applied safely. Only the first call checks, since it sees the writes of all stages. */
     void checkWrites(Set<Integer> skippedIndexes, BufferedWrite.CountChange countChange) {
+        if (hasCheckedWrites) {
+            return;
+        }
+        checkEntries(skippedIndexes, countChange);
+        hasCheckedWrites = true;
+        entries.stream()
+                .filter(entry -> !entry.inputs().isEmpty() && entry.isRetried(skippedIndexes))
+                .map(Entry::toEarlierGroup)
+                .forEach(retriedEntries::add);
+    }
+
+    private void checkEntries(Set<Integer> skippedIndexes, BufferedWrite.CountChange countChange) {
         if (entries.stream().noneMatch(entry -> entry.inputs().affectsRowSelection())) {
             return;
         }
@@ -132,7 +173,7 @@ final class CutDependencies {
             // RetriedMoves restricts it to the rows that were copied.
             return List.of();
         }
-        Cut firstCut = fixed.write() instanceof RegisteredWrite keyed ? keyed.findRegisteredCut() : null;
+        Cut firstCut = fixed.findFirstCut();
         List<BooleanSupplier> conditions = new ArrayList<>();
         if (writesSource) {
             conditions.add(() -> !other.inputs().usesTime()
@@ -148,8 +189,9 @@ final class CutDependencies {
                 && fixed.hasKey()) {
             conditions.add(() -> (!other.inputs().comparesTime()
                             && scans.stream().allMatch(scan -> isUnchanged(scan, firstCut, other, skippedIndexes)))
-                    || !((RegisteredWrite) fixed.write())
-                            .sharesKeyWith(other.write().getParts()));
+                    || (fixed.write() instanceof RegisteredWrite keyed
+                            ? !keyed.sharesKeyWith(other.write().getParts())
+                            : comparison.replacesOnlyRowsOf(firstCut, other.getTable(), other.write())));
         }
         if (other.hasKey() && !writesSource) {
             // It is a request of its own.

@@ -48,6 +48,9 @@ public interface WriteTransaction extends AutoCloseable {
     /** Commits the writes since the last stage, and returns their row counts. Further writes may follow, and read their rows. */
     List<Long> commitStage(boolean hasReportedCounts);
 
+    /** Treats the retried writes of {@code previous}, a closed write group of the same message, as preceding. Call it before any write. */
+    void inheritRetriedWrites(WriteTransaction previous);
+
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();
 

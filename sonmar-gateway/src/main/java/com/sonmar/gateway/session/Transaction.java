@@ -66,6 +66,9 @@ final class Transaction {
     /** The marker after the write group's first write, if that is a retry whose rows the session's TRUNCATE has removed; else 0. */
     private int reloadMarker;
 
+    /** The message's last committed write group. */
+    private @Nullable WriteTransaction previousGroup;
+
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
 
@@ -246,6 +249,9 @@ final class Transaction {
         }
         if (writes == null) {
             writes = services.writeService().beginTransaction();
+            if (previousGroup != null) {
+                writes.inheritRetriedWrites(previousGroup);
+            }
         }
         commitOrder.recordWrite(writes, command);
         long rowCount = isInBlock()
@@ -290,6 +296,7 @@ final class Transaction {
         List<Long> rowCounts = runKeepingReload(() -> deferredWrites.commitGroup(
                 group, reportedTagCount, (command, rowCount) -> commitOrder.checkRowsCopied(group, command, rowCount)));
         reads.recordCommit(group);
+        previousGroup = group;
         services.metrics()
                 .recordWrite(
                         startNanos,
@@ -399,6 +406,7 @@ final class Transaction {
         variables.discardChanges();
         cuts.releaseAll();
         reads.removeTables(_ -> true);
+        previousGroup = null;
         closeWrites();
     }
 

@@ -64,6 +64,19 @@ class RetryCutTest extends TwoSessionFixture {
     }
 
     @Test
+    void laterWriteGroupSweepsNoLoadedRow() throws SQLException {
+        String sweep = "SELECT 1; DELETE FROM marks WHERE marked_at <= now()";
+        first.execute(LOAD_MARKS);
+
+        first.assertFails("0A000", LOAD_MARKS + sweep);
+        first.execute(LOAD_MARKS + sweep + " - interval '30 days'");
+        assertRows(MARKS, "1:0 2:0");
+
+        first.execute(sweep);
+        assertRows(MARKS, "");
+    }
+
+    @Test
     void sweepAfterAnInterruptedReloadIsRefused() throws SQLException {
         String reload = BEGIN + "UPDATE marks SET n = 5;" + LOAD_MARKS;
         first.execute(reload + "COMMIT");
@@ -93,6 +106,9 @@ class RetryCutTest extends TwoSessionFixture {
             strings = {
                 COPY + "INSERT INTO source SELECT id, 0 FROM source",
                 COPY + "INSERT INTO source VALUES (3, 0)",
+                COPY + "SELECT 1; INSERT INTO source VALUES (3, 0)",
+                COPY
+                        + "SELECT 1; UPDATE marks SET n = 0; SELECT 1; INSERT INTO marks SELECT 9, max(id) - 2 FROM source",
                 COPY + "INSERT INTO marks SELECT 9, max(id) - 2 FROM source",
                 COPY + "UPDATE marks SET n = (SELECT count(*) - 2 FROM source)",
                 COPY + "INSERT INTO marks SELECT 9, max(source.id) - max(target.id) FROM source, target",
@@ -130,6 +146,8 @@ class RetryCutTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 "INSERT INTO source VALUES (1, 0)",
+                "SELECT 1; INSERT INTO source VALUES (1, 0)",
+                "SELECT 1; INSERT INTO marks SELECT 9, count(*), now() FROM source",
                 "INSERT INTO marks SELECT 9, count(*), now() FROM source",
                 "INSERT INTO marks SELECT 9, count(*) FROM target",
                 "UPDATE marks SET marked_at = now()",
