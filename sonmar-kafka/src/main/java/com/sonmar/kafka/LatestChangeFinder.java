@@ -23,8 +23,8 @@ final class LatestChangeFinder {
         /** Returns whether the positions around a tombstone contradict its {@code order} relative to {@code event}. */
         boolean contradictsOrder(int order, RowChange event) {
             return order < 0
-                    ? previous != null && event.isOlderThanPrevious(previous)
-                    : next != null && next.isOlderThanPrevious(event);
+                    ? previous != null && event.hasEarlierPosition(previous)
+                    : next != null && next.hasEarlierPosition(event);
         }
     }
 

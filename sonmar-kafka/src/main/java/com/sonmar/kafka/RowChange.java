@@ -83,8 +83,16 @@ record RowChange(
     boolean isOlderThanPrevious(RowChange previous) {
         return position != null
                 && previous.position != null
-                && position.isCertainlyBefore(previous.position)
-                && !isPositionDoubtful(previous, -1);
+                && position.hasLowerGlobalPosition(previous.position)
+                && hasEarlierPosition(previous);
+    }
+
+    /** Returns whether the positions indicate that this event precedes {@code other}, which they need not prove. */
+    boolean hasEarlierPosition(RowChange other) {
+        return position != null
+                && other.position != null
+                && position.isCertainlyBefore(other.position)
+                && !isPositionDoubtful(other, -1);
     }
 
     /**

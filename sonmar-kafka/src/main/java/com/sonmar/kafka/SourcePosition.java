@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
 record SourcePosition(Map<String, String> valuesByField) {
     private static final String SEQUENCE_FIELD = "sequence";
 
-    /** The fields of {@code source} for PostgreSQL, SQL Server, Oracle and MySQL, the most significant first. */
+    /**
+     * The fields of {@code source} for PostgreSQL, SQL Server, Oracle and MySQL, the most significant first. MySQL's {@code row} is
+     * not among them, because it restarts at 0 for each event of a compressed transaction, which has one {@code pos}.
+     */
     private static final List<String> FIELDS = List.of(
-            SEQUENCE_FIELD,
-            "lsn",
-            "commit_lsn",
-            "change_lsn",
-            "event_serial_no",
-            "commit_scn",
-            "scn",
-            "file",
-            "pos",
-            "row");
+            SEQUENCE_FIELD, "lsn", "commit_lsn", "change_lsn", "event_serial_no", "commit_scn", "scn", "file", "pos");
 
     /** PostgreSQL's sequence starts with the LSN of the previous commit, which orders interleaved transactions. */
     private static final Pattern COMMIT_LSN = Pattern.compile("\\[\"(\\d+)\",");
@@ -44,6 +38,9 @@ record SourcePosition(Map<String, String> valuesByField) {
             if (field.equals(SEQUENCE_FIELD)) {
                 Matcher commit = COMMIT_LSN.matcher(text);
                 text = commit.lookingAt() ? commit.group(1) : "";
+            } else if (field.equals("pos") && value.asLong() <= 0) {
+                // MariaDB 11.4 logs no position for the events within a transaction.
+                text = "";
             }
             if (!text.isEmpty() && text.length() <= MAX_VALUE_LENGTH) {
                 values.put(field, text);
@@ -60,6 +57,15 @@ record SourcePosition(Map<String, String> valuesByField) {
     /** Returns whether this position is earlier than {@code other} both with and without the sequence, which a restart can lower. */
     boolean isCertainlyBefore(SourcePosition other) {
         return comparePosition(other) < 0 && compareFields(other, FIELDS.subList(1, FIELDS.size())) < 0;
+    }
+
+    /**
+     * Returns whether a position that the whole database shares is lower than in {@code other}. A binlog position is local to a server,
+     * and {@code change_lsn} and {@code scn} can decrease within a transaction.
+     */
+    boolean hasLowerGlobalPosition(SourcePosition other) {
+        return compareFields(other, List.of("lsn", "commit_lsn")) < 0
+                || (compareFields(other, List.of("commit_scn")) < 0 && compareFields(other, List.of("scn")) < 0);
     }
 
     /** The first transaction that a connector streams has no sequence. */

@@ -41,6 +41,38 @@ class RowChangeTest {
         assertThat(insert.isOlderThanPrevious(delete)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"file": "bin.01", "pos": 1425, "row": 2} | {"file": "bin.01", "pos": 1425, "row": 0} | false
+            {"file": "bin.01", "pos": -120}           | {"file": "bin.01", "pos": -45}            | false
+            {"file": "bin.07", "pos": 900}            | {"file": "bin.01", "pos": 400}            | false
+            {"scn": "9"}                              | {"scn": "8"}                              | false
+            {"commit_scn": "10", "scn": "9"}          | {"commit_scn": "10", "scn": "8"}          | false
+            {"commit_scn": "7", "scn": "8"}           | {"commit_scn": "6", "scn": "9"}           | false
+            {"commit_lsn": "0a", "change_lsn": "09"}  | {"commit_lsn": "0a", "change_lsn": "08"}  | false
+            {"commit_scn": "10", "scn": "9"}          | {"commit_scn": "8", "scn": "7"}           | true
+            {"commit_lsn": "0a", "change_lsn": "09"}  | {"commit_lsn": "08", "change_lsn": "07"}  | true
+            {"lsn": 10}                               | {"lsn": 9}                                | true
+            """)
+    void onlyAPositionThatProvesTheOrderOverridesOffsets(String firstSource, String secondSource, boolean isOlder)
+            throws IOException {
+        assertThat(createChange("u", secondSource, 2).isOlderThanPrevious(createChange("c", firstSource, 1)))
+                .isEqualTo(isOlder);
+    }
+
+    /** The sources are those of a compressed MySQL transaction, and of MariaDB without binlog_legacy_event_pos. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"file": "bin.01", "pos": 1425, "row": 2} | {"file": "bin.01", "pos": 1425, "row": 0}
+            {"file": "bin.01", "pos": -120}           | {"file": "bin.01", "pos": -45}
+            {"file": "bin.01", "pos": 300}            | {"file": "bin.01", "pos": 0}
+            """)
+    void sendOrderDecidesAcrossPartitionsWithoutDistinctBinlogPositions(String firstSource, String secondSource)
+            throws IOException {
+        assertThat(createChange("c", firstSource, 1).compareEvent(createChange("u", secondSource, 2)))
+                .isEqualTo(-1);
+    }
+
     private static RowChange createChange(String operation, String source, int emitNanos) throws IOException {
         String event = "{\"op\": \"%s\", \"source\": %s, \"ts_ns\": %d}".formatted(operation, source, emitNanos);
         return RowChange.create(
