@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -72,6 +74,7 @@ final class ImportPlanner {
                 ledger.copies().keySet(), path -> requireNonNull(ledger.copies().get(path)));
         planNewFiles(files, policy);
         if (policy != ChangedFilePolicy.APPEND) {
+            checkNoSecondCorrection(files);
             planChangedFiles(files, policy);
         }
     }
@@ -234,6 +237,29 @@ final class ImportPlanner {
         return rowCount + "/" + path.getFileName();
     }
 
+    /** The ledger does not record which source has replaced a path's rows, so new content there would add to that source's rows. */
+    private void checkNoSecondCorrection(List<SourceFile> files) {
+        Set<String> correctionDigests = files.stream()
+                .filter(file -> !listVersions(file).isEmpty() && !isLastVersionReplaced(file))
+                .map(SourceFile::getDigest)
+                .collect(Collectors.toSet());
+        for (SourceFile file : plan.files()) {
+            if (isLastVersionReplaced(file) && !correctionDigests.contains(file.getDigest())) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "%s has changed since a corrected copy replaced its rows in table \"%s\"; correct that copy and use --changed-files=replace to replace its rows, or use --changed-files=append to keep them",
+                        file.getPath(), table.name());
+            }
+        }
+    }
+
+    private boolean isLastVersionReplaced(SourceFile file) {
+        Stream<Path> paths = listVersions(file).isEmpty()
+                ? Stream.of(file.getRealPath(), file.getCanonicalPath(), file.getGivenPath())
+                : Stream.of(file.getRealPath());
+        return paths.flatMap(path -> Stream.ofNullable(ledger.copies().get(path.toString())))
+                .anyMatch(digest -> !sourcesByDigest.containsKey(digest));
+    }
+
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
         for (SourceFile file : files) {
@@ -241,37 +267,58 @@ final class ImportPlanner {
             if (versions.isEmpty() || versions.contains(sourcesByFile.get(file))) {
                 continue;
             }
-            boolean isCopy = wasCopy(file, versions.getLast());
+            ImportLedger.Source version = findLastVersion(file, versions);
+            boolean isSwitchedLink = !listVersions(List.of(file.getRealPath()), file.getRealPath())
+                    .contains(version);
+            if (isSwitchedLink && knownFiles.containsKey(version)) {
+                continue;
+            }
+            boolean isCopy = wasCopy(file, version);
             if (isCopy && policy == ChangedFilePolicy.REPLACE_ORIGINAL) {
-                knownFiles.remove(versions.getLast());
-                plan.copies()
-                        .digestsByPath()
-                        .putIfAbsent(
-                                versions.getLast().path(), versions.getLast().digest());
-            } else if (knownFiles.containsKey(versions.getLast())) {
+                knownFiles.remove(version);
+                plan.copies().digestsByPath().putIfAbsent(version.path(), version.digest());
+            } else if (knownFiles.containsKey(version)) {
                 continue;
             } else if (isCopy) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                         "%s has changed since it was skipped as a copy of %s, whose %d rows are in table \"%s\"; use --changed-files=replace-original to replace those rows, or --changed-files=append to keep them",
-                        file.getPath(),
-                        versions.getLast().path(),
-                        versions.getLast().rowCount(),
-                        table.name());
+                        file.getPath(), version.path(), version.rowCount(), table.name());
             }
             if (policy == ChangedFilePolicy.REFUSE) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                         "%s has changed since %d rows were imported from it into table \"%s\"; use --changed-files=replace to replace those rows, or --changed-files=append to keep them",
-                        file.getPath(), versions.getLast().rowCount(), table.name());
+                        file.getPath(), version.rowCount(), table.name());
             }
             progress.accept("Replacing the earlier version of " + file.getPath());
-            plan.replacedSources().add(versions.getLast());
+            plan.replacedSources().add(version);
         }
+    }
+
+    /** Partitions that link to one file have a source each, and share a real path after DROP COLUMN. */
+    private ImportLedger.Source findLastVersion(SourceFile file, List<ImportLedger.Source> versions) {
+        ImportLedger.Origin last = versions.getLast().origin();
+        return Stream.of(sourcesByGivenPath.get(file.getGivenPath()), sourcesByPath.get(file.getCanonicalPath()))
+                .flatMap(sources -> sources.reversed().stream())
+                .filter(source -> last != null
+                        && source.origin() instanceof ImportLedger.Origin origin
+                        && origin.byteDigest().equals(last.byteDigest()))
+                .findFirst()
+                .orElse(versions.getLast());
     }
 
     private boolean wasCopy(SourceFile file, ImportLedger.Source source) {
         return ledger.duplicatedDigests().contains(source.digest())
                 && !sourcesByPath.containsEntry(file.getCanonicalPath(), source)
-                && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source);
+                && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source)
+                && !resolvesToFile(Path.of(source.path()), file);
+    }
+
+    private static boolean resolvesToFile(Path path, SourceFile file) {
+        try {
+            return Files.exists(path) && path.toRealPath().equals(file.getRealPath());
+        } catch (IOException e) {
+            throw SourcePaths.toReadError(path, e);
+        }
     }
 
     private static boolean hasContent(Path path, SourceFile file) {

@@ -344,6 +344,69 @@ class ImportIntegrityTest {
         assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
     }
 
+    @ParameterizedTest
+    @CsvSource({"a.parquet, b.parquet, REPLACE", "b.parquet, a.parquet, REPLACE_ORIGINAL"})
+    void refusesASecondCorrectionOfReplacedRows(String firstName, String secondName, ChangedFilePolicy policy)
+            throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Importer importer = createImporter(_ -> {});
+        writeIds("a.parquet", 1);
+        writeIds("b.parquet", 1);
+        importDirectory(table);
+        importer.importFiles(table.name(), List.of(writeIds(firstName, 2, 3)), policy);
+        List<Path> paths = List.of(writeIds(secondName, 3, 2));
+
+        for (ChangedFilePolicy refusing : List.of(ChangedFilePolicy.REFUSE, policy)) {
+            assertThatThrownBy(() -> importer.importFiles(table.name(), paths, refusing))
+                    .hasMessageContainingAll(secondName, "has changed", "append");
+        }
+        writeIds(firstName, 3, 2);
+        importer.importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(2L), List.of(3L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current.parquet", "latest.parquet"})
+    void replacesAFileThatIsListedWithALinkToIt(String linkName) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Files.createSymbolicLink(directory.resolve(linkName), directory.resolve("day.parquet"));
+        for (long id = 1; id <= 3; id++) {
+            writeIds("day.parquet", id);
+            createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table, 0)).containsExactly(List.of(id));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current.parquet", "latest.parquet"})
+    void aSwitchedLinkReplacesNoListedFile(String linkName) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path link = directory.resolve(linkName);
+        for (int day = 1; day <= 3; day++) {
+            Files.deleteIfExists(link);
+            Files.createSymbolicLink(link, writeIds("day" + day + ".parquet", day));
+            createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE_ORIGINAL);
+            assertThat(readRows(table, 0)).hasSize(day).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void replacesEachPartitionThatLinksToOneFileAfterDropColumn() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
+        Path target = writeIds("_blob.parquet", 1);
+        for (String name : List.of("month=1", "month=2")) {
+            Files.createSymbolicLink(
+                    Files.createDirectory(directory.resolve(name)).resolve("a.parquet"), target);
+        }
+        importDirectory(table);
+        alterTable(table, definition -> definition.withColumns(List.of(ID)));
+        importDirectory(table);
+        writeIds("_blob.parquet", 2);
+
+        createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).containsExactly(List.of(2L));
+    }
+
     @Test
     void skipsAnUnchangedFileThatEqualsALaterOneAfterDropColumn() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
