@@ -3,6 +3,7 @@ package com.sonmar.kafka;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.TypeKind;
 import java.util.Set;
 
 /** Rejects a NULL that may stand for a value, and a value that may stand for a NULL, if the event shows the setting that allows it. */
@@ -25,6 +26,11 @@ final class AmbiguousNulls {
         if (DECIMAL_TYPES.contains(type)) {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
                     "column \"%s\": the NULL may stand for NaN or infinity; set decimal.handling.mode=string",
+                    column.name());
+        }
+        if (type.equals("io.debezium.data.Bits") && column.type().kind() != TypeKind.BYTEA) {
+            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                    "column \"%s\": the NULL may stand for a bit(n)[], which Debezium cannot send; a bit string needs a bytea column and REPLICA IDENTITY FULL",
                     column.name());
         }
         boolean lacksPlaceholder = type.equals("io.debezium.data.Bits")

@@ -269,6 +269,23 @@ class DebeziumEventsTest {
     }
 
     @Test
+    void anArrayOfBitStringsIsRejected() throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                "masks", REQUIRED_SETTINGS, "ALTER TABLE masks ALTER details TYPE bit(3)[] USING '{101}'", 1));
+
+        assertThat(getReasons(batch)).singleElement().asString().contains("\"details\"", "bit(n)[]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the event equals that of a NULL boolean", withExceptions = AssertionError.class)
+    void anArrayOfSingleBitsIsNotStoredAsNull() throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                "flags", REQUIRED_SETTINGS, "ALTER TABLE flags ALTER details TYPE bit(1)[] USING '{1}'", 1));
+
+        assertThat(applyChanges(batch)).allMatch(row -> row.get(9) != null);
+    }
+
+    @Test
     void aValueOfAnUnknownTypeArrivesAsBytesIfItIsIncluded() throws Exception {
         assertThat(applyChanges(captureUnknownType("included", "include.unknown.datatypes=true"))
                         .getFirst()
