@@ -1,12 +1,15 @@
 package com.sonmar.kafka;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -24,11 +27,23 @@ final class BoundedConsumer implements AutoCloseable {
     private final int maxPollBytes;
     private long pollBytes;
 
-    /** A poll exceeds {@code maxPollBytes} by at most one record. */
+    /** The part of {@link #pollBytes} that precedes the record which is being deserialized. */
+    private long precedingBytes;
+
+    /** The part of {@link #pollBytes} that keys and their headers take. */
+    private long keyBytes;
+
+    private long deferredBytes;
+
+    /** A record's key and value have one {@code Headers} object, and no other record has it. */
+    private @Nullable Headers lastHeaders;
+
+    /** A poll exceeds {@code maxPollBytes} by at most one record, or by as much again in tombstones. */
     BoundedConsumer(
             ClientFactory clients, Map<String, Object> defaultProperties, IsolationLevel isolation, int maxPollBytes) {
         this.maxPollBytes = maxPollBytes;
-        consumer = clients.createConsumer(defaultProperties, isolation, new CountingDeserializer());
+        consumer = clients.createConsumer(
+                defaultProperties, isolation, new CountingDeserializer(true), new CountingDeserializer(false));
     }
 
     static long getSizeInBytes(ConsumerRecord<byte[], byte[]> record) {
@@ -44,7 +59,19 @@ final class BoundedConsumer implements AutoCloseable {
 
     ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {
         pollBytes = 0;
+        keyBytes = 0;
+        deferredBytes = 0;
         return consumer.poll(timeout);
+    }
+
+    /** Returns the size of the record that the last poll has decompressed and kept for a later one, or 0. */
+    long getDeferredBytes() {
+        return deferredBytes;
+    }
+
+    /** Frees what the consumer has fetched from {@code partition}, which a pause does not. Another partition must be assigned. */
+    void unassignPartition(TopicPartition partition) {
+        consumer.assign(Set.copyOf(Sets.difference(consumer.assignment(), Set.of(partition))));
     }
 
     @Override
@@ -62,26 +89,35 @@ final class BoundedConsumer implements AutoCloseable {
         return byteCount;
     }
 
+    /** Throws at a record's value if it can, because only then is its size known. */
     private final class CountingDeserializer implements Deserializer<byte[]> {
-        /** A record's key and value have one {@code Headers} object, and no other record has it. */
-        private @Nullable Headers lastHeaders;
+        private final boolean isKey;
+
+        CountingDeserializer(boolean isKey) {
+            this.isKey = isKey;
+        }
 
         @Override
         @SuppressWarnings("ReferenceEquality")
         public byte[] deserialize(String topic, Headers headers, byte[] data) {
             if (headers != lastHeaders) {
-                if (pollBytes >= maxPollBytes) {
-                    throw new SerializationException("the poll has reached maxPollBytes");
-                }
                 lastHeaders = headers;
+                precedingBytes = pollBytes;
                 pollBytes += sumHeaderBytes(headers);
             }
-            return deserialize(topic, data);
+            pollBytes += data.length;
+            if ((isKey ? keyBytes : precedingBytes) >= maxPollBytes) {
+                deferredBytes = pollBytes - precedingBytes;
+                throw new SerializationException("the poll has reached maxPollBytes");
+            }
+            if (isKey) {
+                keyBytes += pollBytes - precedingBytes;
+            }
+            return data;
         }
 
         @Override
         public byte[] deserialize(String topic, byte[] data) {
-            pollBytes += data.length;
             return data;
         }
     }

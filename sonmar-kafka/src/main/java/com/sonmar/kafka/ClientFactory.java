@@ -56,7 +56,10 @@ final class ClientFactory {
 
     /** The consumer joins no group, and fails at an offset that retention has deleted. */
     KafkaConsumer<byte[], byte[]> createConsumer(
-            Map<String, Object> defaultProperties, IsolationLevel isolation, Deserializer<byte[]> deserializer) {
+            Map<String, Object> defaultProperties,
+            IsolationLevel isolation,
+            Deserializer<byte[]> keyDeserializer,
+            Deserializer<byte[]> valueDeserializer) {
         Map<String, Object> merged = new HashMap<>(defaultProperties);
         merged.put("receive.buffer.bytes", -1);
         merged.putAll(properties);
@@ -65,7 +68,7 @@ final class ClientFactory {
         merged.put("isolation.level", isolation.toString());
         merged.put("allow.auto.create.topics", false);
         merged.put("group.protocol", "classic");
-        var consumer = createClient(() -> new KafkaConsumer<>(merged, deserializer, deserializer));
+        var consumer = createClient(() -> new KafkaConsumer<>(merged, keyDeserializer, valueDeserializer));
         FetchInterceptor.installInterceptor(consumer);
         return consumer;
     }

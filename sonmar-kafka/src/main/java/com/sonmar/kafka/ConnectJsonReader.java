@@ -1,6 +1,7 @@
 package com.sonmar.kafka;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,9 +10,11 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the output of Kafka Connect's JsonConverter: a bare value, or an object of {@code schema} and {@code payload}. */
 final class ConnectJsonReader {
@@ -51,9 +54,42 @@ final class ConnectJsonReader {
     }
 
     private static JsonNode readTree(byte[] bytes, int offset, int length) throws IOException {
-        try (JsonParser parser = new ExactNumberParser(JSON.createParser(bytes, offset, length))) {
+        try (JsonParser parser =
+                new ExactNumberParser(new BoundedTreeParser(JSON.createParser(bytes, offset, length)))) {
             JsonNode root = JSON.readTree(parser);
             return root == null ? MissingNode.getInstance() : root;
+        }
+    }
+
+    /** Estimates the heap of a tree, which takes many times the bytes of a short value, and throws at {@link #MAX_TREE_BYTES}. */
+    private static final class BoundedTreeParser extends JsonParserDelegate {
+        /** Admits both images of a row with an array of 8 MiB. It does not depend on the heap, so that every attempt of a batch rejects the same records. */
+        private static final long MAX_TREE_BYTES = 256 << 20;
+
+        private long treeBytes;
+
+        BoundedTreeParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public @Nullable JsonToken nextToken() throws IOException {
+            JsonToken token = super.nextToken();
+            if (token != null && !token.isStructEnd()) {
+                treeBytes += estimateNodeBytes(token);
+            }
+            if (treeBytes > MAX_TREE_BYTES) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                        "the message has too many values: they exceed %d bytes once parsed", MAX_TREE_BYTES);
+            }
+            return token;
+        }
+
+        private int estimateNodeBytes(JsonToken token) throws IOException {
+            if (!token.isScalarValue() || getTextLength() > DataType.MAX_LONG_PRECISION) {
+                return 128;
+            }
+            return token == JsonToken.VALUE_NUMBER_INT && getTextLength() <= 2 ? 32 : 64;
         }
     }
 

@@ -1,13 +1,17 @@
 package com.sonmar.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -26,6 +30,12 @@ final class PartitionMerger {
     /** No queue is empty. */
     private final Map<TopicPartition, Deque<ConsumerRecord<byte[], byte[]>>> queues = new HashMap<>();
 
+    /** For each queue, an upper bound of the decompressed bytes that it and the consumer hold. */
+    private final Map<TopicPartition, Long> heldBytesByPartition = new HashMap<>();
+
+    /** The timestamp of the next record of each partition whose queue was evicted. It is fetched again once it is the earliest. */
+    private final Map<TopicPartition, Long> evictedTimestamps = new HashMap<>();
+
     private Map<Integer, Long> endOffsets = Map.of();
 
     PartitionMerger(Consumer<byte[], byte[]> consumer, TopicInspector inspector) {
@@ -33,12 +43,23 @@ final class PartitionMerger {
         this.inspector = inspector;
     }
 
-    /** Moves the records whose order is known to {@code output}, and pauses the partitions of the others. */
-    void mergeRecords(ConsumerRecords<byte[], byte[]> fetched, Collection<ConsumerRecord<byte[], byte[]>> output) {
+    /**
+     * Moves the records whose order is known to {@code output}, and pauses the partitions of the others.
+     *
+     * @param deferredBytes what the consumer may hold of any partition of {@code fetched}
+     */
+    void mergeRecords(
+            ConsumerRecords<byte[], byte[]> fetched,
+            long deferredBytes,
+            Collection<ConsumerRecord<byte[], byte[]>> output) {
         for (TopicPartition partition : fetched.partitions()) {
             fetched.records(partition)
                     .forEach(record -> queues.computeIfAbsent(partition, _ -> new ArrayDeque<>())
                             .add(record));
+            long byteCount = fetched.records(partition).stream()
+                    .mapToLong(BoundedConsumer::getSizeInBytes)
+                    .sum();
+            heldBytesByPartition.merge(partition, byteCount + deferredBytes, Long::sum);
         }
         Set<TopicPartition> partitions = consumer.assignment();
         if (partitions.size() > 1
@@ -46,21 +67,45 @@ final class PartitionMerger {
                         fetched, record -> record.offset() >= endOffsets.getOrDefault(record.partition(), 0L))) {
             endOffsets = inspector.readOffsets(partitions.size(), OffsetSpec.latest());
         }
-        Set<TopicPartition> emptyPartitions = Sets.difference(partitions, queues.keySet());
+        Set<TopicPartition> heldPartitions = Sets.union(queues.keySet(), evictedTimestamps.keySet());
+        Set<TopicPartition> emptyPartitions = Sets.difference(partitions, heldPartitions);
         boolean isOrderKnown = emptyPartitions.stream().allMatch(this::isAtEnd);
+        var earliestEvicted = evictedTimestamps.entrySet().stream().min(Map.Entry.comparingByValue());
+        long maxTimestamp = earliestEvicted.map(Map.Entry::getValue).orElse(Long.MAX_VALUE);
         while (isOrderKnown && !queues.isEmpty()) {
             var earliest = Collections.min(
                     queues.entrySet(),
                     Comparator.comparingLong(
                             entry -> entry.getValue().getFirst().timestamp()));
+            if (earliest.getValue().getFirst().timestamp() > maxTimestamp) {
+                break;
+            }
             output.add(earliest.getValue().removeFirst());
             if (earliest.getValue().isEmpty()) {
                 isOrderKnown = isAtEnd(earliest.getKey());
                 queues.remove(earliest.getKey());
             }
         }
-        consumer.pause(queues.keySet());
+        if (isOrderKnown) {
+            earliestEvicted.ifPresent(entry -> evictedTimestamps.remove(entry.getKey()));
+        }
+        heldBytesByPartition.keySet().retainAll(queues.keySet());
+        consumer.pause(heldPartitions);
         consumer.resume(emptyPartitions);
+    }
+
+    /** Drops the largest queues until the others have at most {@code maxHeldBytes}, and returns the first record of each. */
+    List<ConsumerRecord<byte[], byte[]>> evictQueues(long maxHeldBytes) {
+        List<ConsumerRecord<byte[], byte[]>> firstRecords = new ArrayList<>();
+        while (heldBytesByPartition.values().stream().mapToLong(Long::longValue).sum() > maxHeldBytes) {
+            TopicPartition partition = Collections.max(heldBytesByPartition.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            var firstRecord = requireNonNull(queues.remove(partition)).getFirst();
+            heldBytesByPartition.remove(partition);
+            evictedTimestamps.put(partition, firstRecord.timestamp());
+            firstRecords.add(firstRecord);
+        }
+        return firstRecords;
     }
 
     Iterable<ConsumerRecord<byte[], byte[]>> getHeldRecords() {

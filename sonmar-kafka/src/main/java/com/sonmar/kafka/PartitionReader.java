@@ -125,7 +125,7 @@ final class PartitionReader implements AutoCloseable {
             }
             ConsumerRecords<byte[], byte[]> fetched = pollRecords(timeout);
             if (options.isDebezium()) {
-                merger.mergeRecords(fetched, unbatchedRecords);
+                merger.mergeRecords(fetched, boundedConsumer.getDeferredBytes(), unbatchedRecords);
             } else {
                 fetched.forEach(unbatchedRecords::add);
             }
@@ -133,6 +133,7 @@ final class PartitionReader implements AutoCloseable {
             fetched.nextOffsets()
                     .forEach((partition, position) -> fetchPositions.merge(
                             partition.partition(), position, (old, next) -> next.offset() > old.offset() ? next : old));
+            merger.evictQueues(2L * MERGE_BATCH_COUNT * maxBatchBytes).forEach(this::rewindPartition);
         }
         checkTopic();
         return records;
@@ -216,6 +217,16 @@ final class PartitionReader implements AutoCloseable {
             // A truncated log may grow past the offset again, with other records before it.
             throw new SourceStoppedException(e.toString());
         }
+    }
+
+    /** Frees the fetched data of the partition of {@code record}, and pauses it at that record. */
+    private void rewindPartition(ConsumerRecord<byte[], byte[]> record) {
+        TopicPartition partition = new TopicPartition(record.topic(), record.partition());
+        Set<TopicPartition> partitions = consumer.assignment();
+        boundedConsumer.unassignPartition(partition);
+        consumer.assign(partitions);
+        seekPartition(partition, new OffsetAndMetadata(record.offset(), record.leaderEpoch(), ""));
+        consumer.pause(List.of(partition));
     }
 
     private void seekPartition(TopicPartition partition, OffsetAndMetadata position) {

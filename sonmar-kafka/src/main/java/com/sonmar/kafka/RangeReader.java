@@ -71,7 +71,7 @@ final class RangeReader implements AutoCloseable {
         consumer.resume(starts.keySet());
         starts.forEach(consumer::seek);
         long progressNanos = System.nanoTime();
-        while (consumer.paused().size() < starts.size()) {
+        while (consumer.paused().isEmpty()) {
             checkTopic.run();
             ConsumerRecords<byte[], byte[]> fetched = boundedConsumer.pollRecords(POLL_TIMEOUT);
             if (!fetched.nextOffsets().isEmpty()) {
@@ -86,8 +86,13 @@ final class RangeReader implements AutoCloseable {
                     action.accept(record);
                 }
             }
-            for (TopicPartition partition : starts.keySet()) {
-                if (consumer.position(partition) >= endOffsets.getOrDefault(partition.partition(), 0L)) {
+            for (TopicPartition partition : consumer.assignment()) {
+                if (consumer.position(partition) < endOffsets.getOrDefault(partition.partition(), 0L)) {
+                    continue;
+                }
+                if (consumer.assignment().size() > 1) {
+                    boundedConsumer.unassignPartition(partition);
+                } else {
                     consumer.pause(List.of(partition));
                 }
             }

@@ -12,6 +12,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that are small in Kafka and large once they are decompressed or decoded fit in a gateway's heap. */
 class KafkaMemoryTest extends KafkaFixture {
@@ -31,6 +33,56 @@ class KafkaMemoryTest extends KafkaFixture {
 
         waitForRecords("notes", 300);
         assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM notes")).isEqualTo("300 300");
+    }
+
+    /** With a short first note, the consumer holds each partition's large record instead of the merge. */
+    @ParameterizedTest
+    @ValueSource(ints = {6_000_000, 140_000})
+    void largeDebeziumRecordsOfManyPartitionsLoadInOrder(int firstNoteLength) throws Exception {
+        String name = "documents_" + firstNoteLength;
+        int partitionCount = 128;
+        broker.createTopic(name, partitionCount);
+        long startMillis = System.currentTimeMillis();
+        try (var producer = broker.createProducer(Map.of("max.request.size", 8 << 20))) {
+            for (int version = 0; version < 2 * partitionCount; version++) {
+                String event = "{\"op\": \"c\", \"after\": {\"id\": %d, \"version\": %d, \"note\": \"%s\"}}"
+                        .formatted(
+                                version % 200,
+                                version,
+                                "x".repeat(version < partitionCount ? firstNoteLength : 6_000_000));
+                String key = "{\"id\": " + version % 200 + "}";
+                producer.send(new ProducerRecord<>(name, version % partitionCount, startMillis + version, key, event))
+                        .get();
+            }
+        }
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, version bigint)");
+        createSource(name, ", format = 'debezium', unknown_fields = 'ignore'");
+
+        for (int count = 32; count <= 2 * partitionCount; count += 32) {
+            waitUntilTrue("SELECT count(*) > 0 FROM " + name + " WHERE version >= " + (count - 1));
+        }
+        waitForRecords(name, 2L * partitionCount);
+        assertThat(queryText("SELECT count(*), min(version), max(version) FROM " + name))
+                .isEqualTo("200 56 255");
+    }
+
+    @Test
+    void aDebeziumEventWithTooManyValuesIsRejected() throws Exception {
+        broker.createTopic("samples", 1);
+        try (var producer = broker.createProducer(Map.of("max.request.size", 64 << 20, "buffer.memory", 64 << 20))) {
+            for (int count : List.of(15_000_000, 1_000_000)) {
+                String event = "{\"op\": \"c\", \"after\": {\"id\": %d, \"levels\": [%s0]}}"
+                        .formatted(count, "0.5,".repeat(count));
+                producer.send(new ProducerRecord<>("samples", event)).get();
+            }
+        }
+        cluster.execute("CREATE TABLE samples (id bigint PRIMARY KEY, levels jsonb)");
+        createSource("samples", ", format = 'debezium'");
+
+        waitForRecords("samples", 2);
+        assertThat(queryText("SELECT id FROM samples")).isEqualTo("1000000");
+        assertThat(queryText("SELECT kafka_offset, sqlstate FROM samples_errors"))
+                .isEqualTo("0 54000");
     }
 
     /** The record has about 10 kB in Kafka. Its headers share an array, so that this process need not hold them. */
