@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +89,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             List<Column> keptColumns =
                     view.columns().stream().limit(old.columns().size()).toList();
             View oldView = draft.getCatalog().findView(old.id()).orElseThrow();
-            if (!keptColumns.equals(old.columns())
-                    && !keptColumns.equals(Views.deriveColumns(oldView, draft.getLookup()))) {
+            if (!areColumnsCompatible(keptColumns, old.columns())
+                    && !areColumnsCompatible(keptColumns, Views.deriveColumns(oldView, draft.getLookup()))) {
                 throw SqlState.INVALID_TABLE_DEFINITION.toException(
                         "cannot drop, rename or change the type of a column of view \"%s\"; new columns must come last",
                         create.name());
@@ -100,6 +101,20 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             draft.getCatalog().checkNameIsFree(create.name());
         }
         draft.applyEdit(CatalogEdit.forObject(view.withIdentity(id, view.name())));
+    }
+
+    private static boolean areColumnsCompatible(List<Column> left, List<Column> right) {
+        return left.size() == right.size()
+                && IntStream.range(0, left.size())
+                        .allMatch(index -> isColumnCompatible(left.get(index), right.get(index)));
+    }
+
+    /** Nobody declared the precision that CREATE TABLE AS derives, so it matches that of any {@code numeric}. */
+    private static boolean isColumnCompatible(Column left, Column right) {
+        return left.type().refusesRounding() || right.type().refusesRounding()
+                ? left.name().equals(right.name())
+                        && left.type().kind() == right.type().kind()
+                : left.equals(right);
     }
 
     private void checkNoCycle(View view, long sourceId) {

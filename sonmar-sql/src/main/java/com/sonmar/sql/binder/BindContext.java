@@ -12,10 +12,9 @@ import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
-import java.util.HashSet;
+import com.sonmar.sql.syntax.StatementNode;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all binders of one statement share. */
@@ -32,7 +31,7 @@ final class BindContext {
     private final Placeholders placeholders = new Placeholders();
 
     private final RelationFactory relations = new RelationFactory();
-    private final Set<DataType> castTypes = new HashSet<>();
+    private final boolean createsTable;
     private int idCount;
     private int depth;
     private int copiedNodeCount;
@@ -49,6 +48,7 @@ final class BindContext {
             @Nullable String literalTimeZone) {
         namedRelations = new NamedRelations(tables);
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
+        createsTable = statement.syntax() instanceof StatementNode.CreateTableAsNode;
         hasShape = statement.shape() != null && literalTimeZone == null;
 
         hintedUnions = new HintedUnions(statement.impliedHintRanges(), namedRelations);
@@ -64,9 +64,9 @@ final class BindContext {
         return hintedUnions;
     }
 
-    /** Returns the types that the statement's casts name, to which the binder adds. */
-    Set<DataType> getCastTypes() {
-        return castTypes;
+    /** Returns whether the statement is a CREATE TABLE AS. */
+    boolean createsTable() {
+        return createsTable;
     }
 
     ParameterTable getParameters() {

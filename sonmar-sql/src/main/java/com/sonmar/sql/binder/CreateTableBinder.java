@@ -8,6 +8,7 @@ import com.sonmar.common.type.TypeKind;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.statement.BoundStatement;
@@ -61,11 +62,10 @@ final class CreateTableBinder {
     }
 
     /**
-     * A {@code numeric} whose precision comes from neither a source column nor one of {@code castTypes}, such as a sum, gets the largest
+     * A {@code numeric} whose type comes from neither a source column nor a cast, such as a sum, gets the largest
      * precision and the scale of its expression. Iceberg needs both.
      */
-    static BoundStatement bindWithQuery(
-            StatementNode.CreateTableAsNode node, BoundStatement.Query query, Set<DataType> castTypes) {
+    static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
         if (node.columnNames().size() > query.columns().size()) {
             throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
         }
@@ -78,9 +78,7 @@ final class CreateTableBinder {
             Identifier name = index < node.columnNames().size()
                     ? node.columnNames().get(index)
                     : new Identifier(0, output.name());
-            boolean isDeclared = output.type().precision() > 0
-                    && (castTypes.contains(output.type()) || isSourceColumn(query.plan(), index));
-            DataType type = output.type().kind() == TypeKind.NUMERIC && !isDeclared
+            DataType type = output.type().kind() == TypeKind.NUMERIC && !hasDeclaredType(query.plan(), index)
                     ? createDerivedType(output.type(), scales.get(index))
                     : output.type();
             if (!type.equals(DataType.NUMERIC)) {
@@ -102,23 +100,27 @@ final class CreateTableBinder {
                         rows, query.columns(), query.parameters(), node.withData() ? query.cutHint() : null));
     }
 
-    /** Returns whether the output {@code index} of {@code plan} has the values of a table's column, and computes none. */
-    private static boolean isSourceColumn(PlanNode plan, int index) {
+    /** Returns whether the output {@code index} of {@code plan} has the type of a table's column or of a cast. */
+    private static boolean hasDeclaredType(PlanNode plan, int index) {
         return switch (plan) {
             case PlanNode.Scan _ -> true;
             case PlanNode.Project project ->
-                isSourceColumn(project.input(), project.expressions().get(index));
+                hasDeclaredType(project.input(), project.expressions().get(index));
             case PlanNode.Aggregate aggregate ->
                 index < aggregate.groupKeys().size()
-                        && isSourceColumn(
+                        && hasDeclaredType(
                                 aggregate.input(), aggregate.groupKeys().get(index));
-            case PlanNode.UnionAll union -> union.inputs().stream().allMatch(input -> isSourceColumn(input, index));
+            case PlanNode.UnionAll union ->
+                isCommonTypeDeclared(plan, index, union.inputs().stream().map(input -> hasDeclaredType(input, index)));
+            case PlanNode.Values values ->
+                isCommonTypeDeclared(
+                        plan, index, values.rows().stream().map(row -> hasDeclaredType(plan, row.get(index))));
             // The outputs of the other nodes start with those of their inputs.
             default -> {
                 int inputIndex = index;
                 for (PlanNode input : Plans.getInputs(plan)) {
                     if (inputIndex < input.getOutputTypes().size()) {
-                        yield isSourceColumn(input, inputIndex);
+                        yield hasDeclaredType(input, inputIndex);
                     }
                     inputIndex -= input.getOutputTypes().size();
                 }
@@ -127,8 +129,31 @@ final class CreateTableBinder {
         };
     }
 
-    private static boolean isSourceColumn(PlanNode input, Expression expression) {
-        return expression instanceof Expression.ColumnReference column && isSourceColumn(input, column.index());
+    private static boolean hasDeclaredType(PlanNode input, Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnReference column -> hasDeclaredType(input, column.index());
+            case Expression.Cast cast -> cast.type().equals(cast.operand().type());
+            case Expression.Coalesce coalesce ->
+                coalesce.operands().stream().allMatch(operand -> hasDeclaredType(input, operand));
+            case Expression.Case choice ->
+                hasDeclaredType(input, choice.otherwise())
+                        && choice.results().stream().allMatch(result -> hasDeclaredType(input, result));
+            default -> false;
+        };
+    }
+
+    /** One operand suffices to declare a {@code numeric} without a precision, since that type rounds no value of the others. */
+    private static boolean isCommonTypeDeclared(PlanNode plan, int index, Stream<Boolean> areOperandsDeclared) {
+        return plan.getOutputTypes().get(index).equals(DataType.NUMERIC)
+                ? areOperandsDeclared.anyMatch(Boolean::booleanValue)
+                : areOperandsDeclared.allMatch(Boolean::booleanValue);
+    }
+
+    /** Marks the {@code numeric} result of a cast in the statement by an identity cast, which the binder creates nowhere else. */
+    static Expression markDeclaredType(Expression result) {
+        return result.type().kind() == TypeKind.NUMERIC
+                ? new Expression.Cast(result, result.type(), CastContext.EXPLICIT)
+                : result;
     }
 
     /** Without a small enough {@code scale}, the column keeps the scale of each value, which Iceberg can store only as a string. */

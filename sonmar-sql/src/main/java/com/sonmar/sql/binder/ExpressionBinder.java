@@ -214,9 +214,9 @@ final class ExpressionBinder {
     /** A cast of an array constructor gives the type of its elements. */
     private Expression bindCast(TypeCast cast) {
         DataType elementType = cast.type().elementType();
-        getEnvironment().context().getCastTypes().add(elementType == null ? cast.type() : elementType);
         if (elementType == null || !(cast.operand() instanceof ArrayConstructor array)) {
-            return coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+            Expression result = coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+            return getEnvironment().context().createsTable() ? CreateTableBinder.markDeclaredType(result) : result;
         }
         if (array.elements().isEmpty()) {
             return new Constant(new Value(cast.type(), List.of()));

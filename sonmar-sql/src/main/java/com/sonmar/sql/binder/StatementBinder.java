@@ -74,7 +74,7 @@ public final class StatementBinder {
             case CreateTableNode create ->
                 new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
             case StatementNode.CreateTableAsNode create ->
-                CreateTableBinder.bindWithQuery(create, bindQuery(create.query()), context.getCastTypes());
+                CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
             case StatementNode.ExplainNode explain -> {
                 BoundStatement.Query query = bindQuery(explain.query());
                 yield new BoundStatement.Query(

@@ -92,6 +92,46 @@ class DerivedNumericTest {
         assertThat(client.queryRows("TABLE mixed")).containsExactly(List.of("1.23", "1.3", "100.5"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1.125 | SELECT NULL::numeric
+            1.125 | SELECT 0::numeric FROM sales WITH NO DATA
+            1.125 | SELECT DISTINCT amount::numeric FROM sales
+            1.125 | SELECT * FROM (SELECT sum(amount)::numeric FROM sales) s
+            1.125 | VALUES (0::numeric), (1)
+            1.125 | SELECT 0::numeric UNION SELECT id FROM sales
+            1.13  | SELECT max(amount)::numeric(10,2) FROM sales
+            1.13  | SELECT coalesce(amount, 0::numeric(10,2)) FROM sales
+            1.13  | SELECT CASE WHEN id = 1 THEN amount ELSE 0::numeric(10,2) END FROM sales
+            1.13  | VALUES ('1'::numeric(30,2))
+            """)
+    void aCastDeclaresTheTypeOfItsColumn(String expectedValue, String query) throws SQLException {
+        client.execute("DROP TABLE IF EXISTS declared");
+        client.execute("CREATE TABLE declared AS " + query);
+        client.execute("INSERT INTO declared VALUES (1.125)");
+
+        assertThat(client.queryRows("TABLE declared")).contains(List.of(expectedValue));
+    }
+
+    @Test
+    void aCastDeclaresNoOtherColumn() throws SQLException {
+        client.execute("CREATE TABLE extremes AS SELECT avg(amount)::numeric(10,2), max(amount) FROM sales");
+
+        client.assertFails("22003", "INSERT INTO extremes VALUES (1, 1.125)");
+    }
+
+    @Test
+    void aViewSwitchesBetweenAQueryAndItsStoredResult() throws SQLException {
+        String query = "SELECT sum(amount) AS total, max(amount) AS maximum FROM sales";
+        client.execute("CREATE TABLE summary AS " + query);
+        for (String definition :
+                List.of(query, "TABLE summary", "SELECT coalesce(total, 0) AS total, maximum FROM summary", query)) {
+            client.execute("CREATE OR REPLACE VIEW report AS " + definition);
+            assertThat(client.queryRows("TABLE report")).containsExactly(List.of("-0.76", "9.25"));
+        }
+        client.assertFails("42P16", "CREATE OR REPLACE VIEW report AS SELECT 1 AS total, maximum FROM summary");
+    }
+
     @Test
     void roundsNoLaterValueUntilTheTypeIsDeclared() throws SQLException {
         client.execute("CREATE TABLE later AS SELECT sum(amount) AS total FROM sales");
