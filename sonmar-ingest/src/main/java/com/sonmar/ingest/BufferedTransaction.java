@@ -137,7 +137,7 @@ final class BufferedTransaction implements WriteTransaction {
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
-            throw translateFailureBeforeAppend(e);
+            throw outcome.translateFailureBeforeAppend(e);
         } finally {
             if (!retainedCuts.containsKey(writeIndex)) {
                 cut.close();
@@ -185,7 +185,7 @@ final class BufferedTransaction implements WriteTransaction {
             }
             return skippedIndexes;
         } catch (SonmarException e) {
-            throw translateFailureBeforeAppend(e);
+            throw outcome.translateFailureBeforeAppend(e);
         }
     }
 
@@ -217,6 +217,16 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public boolean hasWrites(long tableId) {
         return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.hasWrites();
+    }
+
+    @Override
+    public boolean readsBufferedHiddenColumns(WriteCommand command, WriteOptions options) {
+        TableDefinition table = command.table();
+        try (CutEvaluator cut = new CutEvaluator(context, table, options.timeZone(), options.userName(), rowLists)) {
+            return TargetScan.readsBufferedHiddenColumns(command, rowsByTableId.get(table.id()), cut);
+        } catch (SonmarException e) {
+            throw outcome.translateFailureBeforeAppend(e);
+        }
     }
 
     @Override
@@ -353,13 +363,6 @@ final class BufferedTransaction implements WriteTransaction {
         }
     }
 
-    /** An earlier attempt with a key may have written. Invalid data (class 2x) and a refusal (0A000) would fail every retry alike. */
-    private SonmarException translateFailureBeforeAppend(SonmarException failure) {
-        return failure.getState().getCode().startsWith("2") || failure.getState() == SqlState.FEATURE_NOT_SUPPORTED
-                ? failure
-                : outcome.translateFailure(failure);
-    }
-
     private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
@@ -371,18 +374,9 @@ final class BufferedTransaction implements WriteTransaction {
         });
         pending.forEach(BufferedWrite::registerKey);
         List<BufferedWrite> merged = ConditionalRun.mergeWrites(pending);
-        if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || countEntries(merged) > 1)) {
+        if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || CommitCheck.countEntries(merged) > 1)) {
             CommitCheck.checkWrites(merged, countChange);
         }
-    }
-
-    private static long countEntries(List<BufferedWrite> merged) {
-        return merged.stream()
-                .mapToLong(write -> write.getParts().stream()
-                        .mapToInt(Part::shard)
-                        .distinct()
-                        .count())
-                .sum();
     }
 
     private void waitForWindow(List<BufferedWrite> pending) {

@@ -37,6 +37,15 @@ final class CommitCheck {
         }
     }
 
+    static long countEntries(List<BufferedWrite> merged) {
+        return merged.stream()
+                .mapToLong(write -> write.getParts().stream()
+                        .mapToInt(Part::shard)
+                        .distinct()
+                        .count())
+                .sum();
+    }
+
     private void checkRun(ConditionalRun run) {
         ConditionalWrite first = run.getWrites().getFirst();
         Map<RowKey, Prediction> predictions =

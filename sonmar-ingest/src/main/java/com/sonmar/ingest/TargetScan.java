@@ -48,6 +48,23 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
                 .anyMatch(other -> other.table().id() == table.id() && hasHiddenColumns(other));
     }
 
+    /** Returns whether {@code command} is an UPDATE or DELETE that reads hidden columns, and may select a row of {@code buffered}. */
+    static boolean readsBufferedHiddenColumns(WriteCommand command, @Nullable BufferedRows buffered, CutEvaluator cut) {
+        if (buffered == null
+                || !command.table().isKeyed()
+                || !(command instanceof WriteCommand.Update || command instanceof WriteCommand.Delete)) {
+            return false;
+        }
+        TargetScan target = findScan(StatementRows.getSource(command));
+        if (!target.readsHiddenColumns()) {
+            return false;
+        }
+        buffered.indexWrites();
+        return target.findSelectedKey(cut.getEvaluationContext()) instanceof RowKey selectedKey
+                ? buffered.findRow(selectedKey) != null
+                : buffered.getKeys().stream().anyMatch(key -> buffered.findRow(key) != null);
+    }
+
     /** Returns whether the plan only filters and projects the visible columns of the scan. */
     boolean readsOnlyOwnRows() {
         return !readsHiddenColumns() && hasOnlyRowOperators();

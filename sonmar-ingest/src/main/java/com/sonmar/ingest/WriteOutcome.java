@@ -50,4 +50,11 @@ public final class WriteOutcome {
         SonmarException error = SonmarException.from(failure);
         return possiblyWritten ? toUnknownOutcome(error) : error;
     }
+
+    /** An earlier attempt with a key may have written. Invalid data (class 2x) and a refusal (0A000) would fail every retry alike. */
+    SonmarException translateFailureBeforeAppend(SonmarException failure) {
+        return failure.getState().getCode().startsWith("2") || failure.getState() == SqlState.FEATURE_NOT_SUPPORTED
+                ? failure
+                : translateFailure(failure);
+    }
 }

@@ -65,6 +65,9 @@ public interface WriteTransaction extends AutoCloseable {
 
     boolean hasWrites(long tableId);
 
+    /** Returns whether an UPDATE or DELETE reads hidden columns of its target's buffered rows, which only a preview has. */
+    boolean readsBufferedHiddenColumns(WriteCommand command, WriteOptions options);
+
     /** Returns the number of rows that the commit has so far appended to the log for the table. */
     long getAppendedRowCount(long tableId);
 

@@ -90,6 +90,7 @@ final class DeferredWrites {
         return (options.idempotencyKey() != null
                         && command.readsTargetRows()
                         && transaction.hasWrites(command.table().id()))
-                || command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()));
+                || command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()))
+                || transaction.readsBufferedHiddenColumns(command, options);
     }
 }

@@ -286,6 +286,16 @@ class WriteReevaluationTest extends TwoSessionFixture {
     }
 
     @Test
+    void writesOfAMessageReadTheOffsetsOfItsEarlierRows() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 5)");
+        first.execute(
+                "INSERT INTO target VALUES (1, 0); DELETE FROM target WHERE _offset < (SELECT max(n) FROM source)");
+        first.execute("INSERT INTO target VALUES (2, 0); UPDATE target SET n = 1 WHERE id = 2 AND _offset < 5");
+        first.assertFails("22012", "INSERT INTO target VALUES (3, 0); DELETE FROM target WHERE _offset / n < 5");
+        assertRows("target", "2:1");
+    }
+
+    @Test
     void repeatableReadSkipsNoInsertForADeletedRow() throws SQLException {
         first.execute("INSERT INTO target VALUES (1, 10), (2, 20)");
         first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE source SET n = 0");
