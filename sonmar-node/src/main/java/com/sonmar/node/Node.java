@@ -90,7 +90,7 @@ public final class Node implements AutoCloseable {
             MetadataServer server = new MetadataServer(rpcAddress, dataDirectory, settings, transport, transport);
             resources.register(server::close);
             server.startPeer();
-            isAvailable = server::isServing;
+            isAvailable = server::isHealthy;
         }
         LOG.info("{} is connecting to the metadata servers {}", self, settings.get(MetadataSettings.SERVERS));
         ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings, transport);

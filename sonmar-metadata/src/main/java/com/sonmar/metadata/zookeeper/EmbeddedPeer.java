@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -34,6 +35,8 @@ final class EmbeddedPeer implements AutoCloseable {
     private final QuorumPeer peer;
     private final FailStopStorage storage;
     private final VerifiedDatabase database;
+    private final DatabaseScrubber scrubber;
+    private final Object epochLock = new Object();
     private volatile @Nullable String divergence;
 
     EmbeddedPeer(Ensemble ensemble, int index, Path directory, Settings settings) throws IOException {
@@ -57,13 +60,17 @@ final class EmbeddedPeer implements AutoCloseable {
                     // ZooKeeper renames each epoch file into its directory, which it does not fsync.
                     @Override
                     public void setAcceptedEpoch(long epoch) throws IOException {
-                        super.setAcceptedEpoch(epoch);
+                        synchronized (epochLock) {
+                            super.setAcceptedEpoch(epoch);
+                        }
                         PeerDisk.forceFile(getTxnFactory().getSnapDir().toPath());
                     }
 
                     @Override
                     public void setCurrentEpoch(long epoch) throws IOException {
-                        super.setCurrentEpoch(epoch);
+                        synchronized (epochLock) {
+                            super.setCurrentEpoch(epoch);
+                        }
                         PeerDisk.forceFile(getTxnFactory().getSnapDir().toPath());
                     }
                 };
@@ -79,6 +86,7 @@ final class EmbeddedPeer implements AutoCloseable {
         }
         storage = new FailStopStorage(files);
         storage.removeOldFiles();
+        scrubber = new DatabaseScrubber(new PeerDisk(directory), storage);
         peer.setTxnFactory(storage);
         database = new VerifiedDatabase(storage, Ticker.systemTicker(), this::stopAfterDivergence);
         peer.setZKDatabase(database);
@@ -175,6 +183,35 @@ final class EmbeddedPeer implements AutoCloseable {
                 && server != null
                 && server.isRunning()
                 && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    }
+
+    boolean hasDamagedFiles() {
+        return scrubber.isDamaged();
+    }
+
+    /** Verifies the files of a serving peer, and repairs them from memory. It must not run concurrently with {@link #close}. */
+    void scrubFilesIfDue(DatabaseScrubber.TransactionWriter writer) throws InterruptedException {
+        ZooKeeperServer server = peer.getActiveServer();
+        if (server != null && isServing() && scrubber.isDue()) {
+            try {
+                scrubber.scrubFiles(server, writer);
+                repairEpochFiles();
+            } catch (IOException | ExecutionException e) {
+                LOG.error("Cannot repair the files in {} yet", storage.getSnapDir(), e);
+            }
+        }
+    }
+
+    private void repairEpochFiles() throws IOException {
+        synchronized (epochLock) {
+            boolean isIntact = scrubber.hasEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME, peer.getAcceptedEpoch())
+                    && scrubber.hasEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME, peer.getCurrentEpoch());
+            if (!isIntact && !Thread.currentThread().isInterrupted()) {
+                LOG.error("Rewriting the epoch files in {}, one of which is damaged", storage.getSnapDir());
+                peer.setAcceptedEpoch(peer.getAcceptedEpoch());
+                peer.setCurrentEpoch(peer.getCurrentEpoch());
+            }
+        }
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class FailStopStorage extends FileTxnSnapLog {
     private final File directory;
     private final Object removalLock = new Object();
     private volatile @Nullable IOException failure;
+    private volatile long appendedZxid = -1;
+    private volatile long syncedZxid = -1;
 
     private interface Write {
         void run() throws IOException;
@@ -34,11 +37,31 @@ final class FailStopStorage extends FileTxnSnapLog {
         return failure;
     }
 
+    /** Returns the last transaction that this instance has logged and fsynced, or -1 if there is none. */
+    long getSyncedZxid() {
+        return syncedZxid;
+    }
+
+    /** Returns the zxid of the snapshot that was last loaded or saved. ZooKeeper sets it before it renames the file. */
+    long getSnapshotZxid() throws IOException {
+        synchronized (removalLock) {
+            SnapshotInfo snapshot = getLastSnapshotInfo();
+            if (snapshot == null) {
+                throw new IOException("no snapshot is loaded");
+            }
+            return snapshot.zxid;
+        }
+    }
+
     @Override
     public boolean append(Request request) throws IOException {
         checkNoFailure();
         try {
-            return super.append(request);
+            boolean isAppended = super.append(request);
+            if (isAppended) {
+                appendedZxid = request.getHdr().getZxid();
+            }
+            return isAppended;
         } catch (IOException e) {
             throw recordFailure(e);
         }
@@ -46,7 +69,9 @@ final class FailStopStorage extends FileTxnSnapLog {
 
     @Override
     public void commit() throws IOException {
+        long zxid = appendedZxid;
         runWrite(super::commit);
+        syncedZxid = zxid;
     }
 
     @Override
@@ -59,7 +84,10 @@ final class FailStopStorage extends FileTxnSnapLog {
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean isSynced) throws IOException {
         checkNoFailure();
         try {
-            File snapshot = super.save(tree, sessions, true);
+            File snapshot;
+            synchronized (removalLock) {
+                snapshot = super.save(tree, sessions, true);
+            }
             PeerDisk.forceFile(getSnapDir().toPath());
             removeOldFiles();
             return snapshot;

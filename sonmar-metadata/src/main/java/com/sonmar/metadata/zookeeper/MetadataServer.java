@@ -120,6 +120,8 @@ public final class MetadataServer implements AutoCloseable {
                     stopDivergedPeer(current, divergence);
                 } else {
                     stopPeerIfUnwritable(current);
+                    current.scrubFilesIfDue(() -> commitTransaction(
+                            new Ensemble(List.of(ensemble.servers().get(selfIndex)))));
                 }
             } catch (InterruptedException e) {
                 return;
@@ -237,6 +239,12 @@ public final class MetadataServer implements AutoCloseable {
         return current != null && current.isServing();
     }
 
+    /** Returns whether the peer serves, and no repair of its files is pending. */
+    public boolean isHealthy() {
+        EmbeddedPeer current = peer;
+        return current != null && current.isServing() && !current.hasDamagedFiles();
+    }
+
     @Override
     public void close() throws IOException {
         leaderMonitor.close();
@@ -286,14 +294,22 @@ public final class MetadataServer implements AutoCloseable {
         return replies.stream().map(Futures::getResult).toList();
     }
 
+    private void commitTransaction(Ensemble servers) throws ExecutionException, InterruptedException {
+        // Closing a ZooKeeper client discards its thread's interrupt, which has to stop this one.
+        FutureTask<?> write = new FutureTask<>(() -> writeThroughServers(servers));
+        Thread.startVirtualThread(write);
+        write.get();
+    }
+
     /** A multi is a transaction that a quorum logs, even if it only checks. */
-    private List<OpResult> writeThroughOthers() throws IOException, KeeperException, InterruptedException {
-        try (ZooKeeper others = new ZooKeeper(
-                ensemble.withoutServer(selfIndex).getConnectString(),
+    private List<OpResult> writeThroughServers(Ensemble servers)
+            throws IOException, KeeperException, InterruptedException {
+        try (ZooKeeper client = new ZooKeeper(
+                servers.getConnectString(),
                 (int) REQUEST_TIMEOUT.toMillis(),
                 _ -> {},
                 ZooKeeperTls.createClientConfig(settings))) {
-            return others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
+            return client.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
         }
     }
 
@@ -302,10 +318,7 @@ public final class MetadataServer implements AutoCloseable {
         if (decision == Decision.INITIALIZE) {
             EmbeddedPeer.markForInitialization(directory);
         } else if (decision == Decision.JOIN_AFTER_WRITE) {
-            // Closing a ZooKeeper client discards its thread's interrupt, which has to stop this one.
-            FutureTask<?> write = new FutureTask<>(this::writeThroughOthers);
-            Thread.startVirtualThread(write);
-            write.get();
+            commitTransaction(ensemble.withoutServer(selfIndex));
             // Epoch files have no checksum, and a peer never follows a leader below its accepted epoch.
             long quorumEpoch = statuses.stream()
                     .filter(status -> status.state() == State.SERVING)

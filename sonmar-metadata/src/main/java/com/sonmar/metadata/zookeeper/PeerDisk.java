@@ -2,12 +2,9 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Writer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
@@ -15,14 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.Adler32;
-import java.util.zip.CheckedInputStream;
 import org.apache.zookeeper.common.AtomicFileWritingIdiom;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -40,10 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 record PeerDisk(Path directory) {
     private static final Logger LOG = LoggerFactory.getLogger(PeerDisk.class);
-    private static final int LOG_HEADER_BYTES = 16;
-    private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
-    private static final byte FRAME_END = 'B';
-    private static final int READ_BLOCK_BYTES = 16 << 10;
     private static final int PROBE_BYTES = 1 << 20;
     private static final String DIVERGENCE_FILE_NAME = "diverged";
 
@@ -179,60 +169,19 @@ record PeerDisk(Path directory) {
     private void verifyLogs() throws IOException {
         List<File> files = listFiles(FileTxnLog.LOG_FILE_PREFIX);
         for (File file : files) {
-            long validLength = findValidLength(file);
-            boolean isIntact = validLength > 0 && hasOnlyZeros(file, validLength);
+            // An interrupt would fail the stream of a channel, and the file would count as damaged.
+            LogScan scan = LogScan.scanFile(file.toPath(), path -> new FileInputStream(path.toFile()));
+            long validLength = scan.validLength();
             if (!file.equals(files.getLast())) {
-                if (!isIntact) {
-                    throw new IOException("%s is corrupt after byte %d".formatted(file, validLength));
-                }
-            } else if (validLength <= LOG_HEADER_BYTES) {
+                scan.checkIntact();
+            } else if (validLength <= LogScan.LOG_HEADER_BYTES) {
                 Files.delete(file.toPath());
-            } else if (!isIntact) {
+            } else if (!scan.isIntact()) {
                 LOG.warn("Truncating {} at its first invalid frame, byte {}", file, validLength);
                 try (FileChannel channel = FileChannel.open(file.toPath(), StandardOpenOption.WRITE)) {
                     channel.truncate(validLength).force(true);
                 }
             }
-        }
-    }
-
-    /** A frame is an Adler-32 checksum, a length, the transaction and {@link #FRAME_END}. A mapped read can fail on a full disk. */
-    private static long findValidLength(File file) throws IOException {
-        long fileLength = file.length();
-        try (DataInputStream log = new DataInputStream(new BufferedInputStream(new FileInputStream(file)))) {
-            if (fileLength < LOG_HEADER_BYTES || log.readInt() != FileTxnLog.TXNLOG_MAGIC) {
-                return 0;
-            }
-            log.skipNBytes(LOG_HEADER_BYTES - Integer.BYTES);
-            long frameStart = LOG_HEADER_BYTES;
-            while (fileLength - frameStart > FRAME_HEADER_BYTES) {
-                long expectedChecksum = log.readLong();
-                int length = log.readInt();
-                long start = frameStart + FRAME_HEADER_BYTES;
-                if (length <= 0 || length >= fileLength - start) {
-                    break;
-                }
-                Adler32 checksum = new Adler32();
-                new CheckedInputStream(log, checksum).skipNBytes(length);
-                if (checksum.getValue() != expectedChecksum || log.readByte() != FRAME_END) {
-                    break;
-                }
-                frameStart = start + length + 1;
-            }
-            return frameStart;
-        }
-    }
-
-    private static boolean hasOnlyZeros(File file, long offset) throws IOException {
-        try (InputStream log = new FileInputStream(file)) {
-            log.skipNBytes(offset);
-            byte[] block = new byte[READ_BLOCK_BYTES];
-            byte[] zeros = new byte[READ_BLOCK_BYTES];
-            int length;
-            do {
-                length = log.read(block);
-            } while (length > 0 && Arrays.equals(block, 0, length, zeros, 0, length));
-            return length < 0;
         }
     }
 
@@ -270,7 +219,7 @@ record PeerDisk(Path directory) {
     }
 
     /** Returns the logs or the snapshots in ascending order of zxid. */
-    private List<File> listFiles(String prefix) throws IOException {
+    List<File> listFiles(String prefix) throws IOException {
         try (Stream<Path> paths = Files.list(getDatabaseDirectory())) {
             return Util.sortDataDir(
                     paths.map(Path::toFile)

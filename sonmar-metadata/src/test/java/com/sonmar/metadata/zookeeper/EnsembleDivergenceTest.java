@@ -155,7 +155,7 @@ class EnsembleDivergenceTest {
                 true);
     }
 
-    private static void createTable(TestEnsemble ensemble, String name) {
+    static void createTable(TestEnsemble ensemble, String name) {
         try (ZooKeeperMetadataClient client = ensemble.connect("writer")) {
             SingleServerTest.createTable(client, name);
         }
@@ -168,7 +168,7 @@ class EnsembleDivergenceTest {
     }
 
     /** Returns the first answer of the server at {@code index}. Creating the session is a write, so it has caught up. */
-    private static List<String> listCatalogVersions(TestEnsemble ensemble, int index) {
+    static List<String> listCatalogVersions(TestEnsemble ensemble, int index) {
         String connectString = new Ensemble(List.of(ensemble.getAddress(index))).getConnectString();
         return await().atMost(TIMEOUT)
                 .ignoreExceptions()

@@ -97,6 +97,10 @@ final class TestEnsemble implements AutoCloseable {
         return servers.get(index).server().isServing();
     }
 
+    boolean isHealthy(int index) {
+        return servers.get(index).server().isHealthy();
+    }
+
     void stopServer(int index) throws IOException, InterruptedException {
         RunningServer running = servers.remove(index);
         running.starter().interrupt();
