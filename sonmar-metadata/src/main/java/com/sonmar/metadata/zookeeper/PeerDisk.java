@@ -39,6 +39,7 @@ record PeerDisk(Path directory) {
 
     /** Truncates a torn last log file, and returns the disk's status: {@code WAITING} or {@code DAMAGED}. */
     PeerStatus recoverStatus() throws IOException {
+        completeReplacement();
         FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
         try {
             if (Files.exists(getDatabaseDirectory().resolve(DIVERGENCE_FILE_NAME))) {
@@ -113,7 +114,7 @@ record PeerDisk(Path directory) {
 
     /** Replaces the database with a copy, unless that is damaged or has another history than {@code expected}. */
     void replaceDatabase(DatabaseSource source, PeerStatus expected) throws IOException {
-        PeerDisk copy = new PeerDisk(directory.resolve("transfer"));
+        PeerDisk copy = getTransferDisk();
         deleteDirectory(copy.directory);
         try {
             Path database = Files.createDirectories(copy.getDatabaseDirectory());
@@ -129,11 +130,23 @@ record PeerDisk(Path directory) {
             }
             forceFile(database);
             discardDatabase();
-            Files.move(database, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
-            forceFile(directory);
         } finally {
+            completeReplacement();
             deleteDirectory(copy.directory);
         }
+    }
+
+    /** Installs the verified copy once the database is discarded, also after a crash between the two renames. */
+    private void completeReplacement() throws IOException {
+        Path copy = getTransferDisk().getDatabaseDirectory();
+        if (Files.notExists(getDatabaseDirectory()) && Files.exists(copy)) {
+            Files.move(copy, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
+            forceFile(directory);
+        }
+    }
+
+    private PeerDisk getTransferDisk() {
+        return new PeerDisk(directory.resolve("transfer"));
     }
 
     /** Fsyncs a file or directory. */

@@ -78,7 +78,7 @@ final class RestartGuard {
             return Decision.WAIT;
         }
         if (statuses.get(findNewestIndex(statuses)).state() == State.UNWRITABLE) {
-            // A crash during the replacement leaves an empty disk, so only one server does it.
+            // One copy suffices. A second server makes one too if its disk becomes writable meanwhile.
             return chosenIndexes.getFirst() == selfIndex ? Decision.COPY_NEWEST : Decision.WAIT;
         }
         boolean isNew = statuses.stream().allMatch(status -> status.epoch() == 0 && status.state() != State.DAMAGED);
