@@ -214,6 +214,7 @@ record PeerDisk(Path directory) {
             unreplayedZxids.remove(header.getZxid());
             replay.addTransaction(header.getZxid(), digest);
         });
+        replay.addPrecedingTransactions(storage);
         replay.checkResult(tree);
         // ZooKeeper falls back to an older snapshot, although no log leads up to one that a leader sent.
         for (File snapshot : snapshots) {

@@ -3,6 +3,8 @@ package com.sonmar.metadata.zookeeper;
 import java.io.IOException;
 import java.util.function.LongSupplier;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.TxnLog.TxnIterator;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,27 @@ final class ReplayCheck {
         // A failed request is logged without a digest, and leaves the tree as it was.
         if (digest != null) {
             lastDigest = digest;
+        }
+    }
+
+    /** Adds the logged transactions that lead up to a snapshot which no transaction follows, for their last digest. */
+    void addPrecedingTransactions(FileTxnSnapLog storage) throws IOException {
+        if (lastZxid >= 0) {
+            return;
+        }
+        long endZxid = snapshotZxid.getAsLong();
+        try (TxnIterator log = storage.readTxnLog(endZxid, false)) {
+            for (boolean hasNext = log.getHeader() != null; hasNext; hasNext = log.next()) {
+                long zxid = log.getHeader().getZxid();
+                // A leader's snapshot leaves a gap in the log, across which no digest holds.
+                if (log.getDigest() != null || zxid != lastZxid + 1) {
+                    lastDigest = log.getDigest();
+                }
+                lastZxid = zxid;
+            }
+        }
+        if (lastZxid != endZxid) {
+            lastDigest = null;
         }
     }
 

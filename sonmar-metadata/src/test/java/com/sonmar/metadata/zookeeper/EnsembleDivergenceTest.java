@@ -13,10 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.txn.CreateSessionTxn;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,14 +92,19 @@ class EnsembleDivergenceTest {
         }
     }
 
-    @Test
-    void serverWithADivergedSnapshotStopsAndRepairsItself() throws Exception {
+    /** Without a log, only the next transaction can show the difference. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverWithADivergedSnapshotStopsAndRepairsItself(boolean hasLog) throws Exception {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
             ensemble.startAllServers();
             createTable(ensemble, "first");
             assertThat(listCatalogVersions(ensemble, 2)).hasSize(1);
             stopServers(ensemble, 2);
             removeFromSnapshot(ensemble.getDataDirectory(2).toFile(), Znodes.getPath(Znodes.CATALOG, 1));
+            if (!hasLog) {
+                deleteLogFiles(ensemble.getDataDirectory(2));
+            }
 
             ensemble.startAllServers();
 
@@ -103,9 +113,8 @@ class EnsembleDivergenceTest {
         }
     }
 
-    /** The disks have the same zxid, so servers 0 and 1 start first, and elect the one with the higher ID. */
+    /** The disks have the same zxid, so servers 0 and 1 would start first, and elect the one with the higher ID. */
     @Test
-    @ExpectedToFail(value = "each follower takes itself for the diverged one", withExceptions = AssertionError.class)
     void leaderWithADivergedSnapshotRepairsItself() throws Exception {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
             ensemble.startAllServers();
@@ -126,6 +135,71 @@ class EnsembleDivergenceTest {
         }
     }
 
+    /** An earlier release let a diverged server lead, so the last transaction of each disk has that server's digest. */
+    @Test
+    @ExpectedToFail(value = "each follower takes itself for the diverged one", withExceptions = AssertionError.class)
+    void leaderThatHasCommittedWithADivergedTreeRepairsItself() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            divergeDisks(ensemble, List.of(1), 1);
+
+            ensemble.startAllServers();
+
+            assertThat(listCatalogVersions(ensemble, 1)).hasSize(1);
+        }
+    }
+
+    /** An earlier release let a diverged server send its snapshot to a second one, before the intact server led. */
+    @Test
+    void twoCopiesOfADivergedTreeDoNotOutvoteTheIntactOne() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            divergeDisks(ensemble, List.of(0, 2), 1);
+
+            for (int index = 0; index < 3; index++) {
+                ensemble.startServer(index);
+            }
+
+            await().during(Duration.ofSeconds(5))
+                    .atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(List.of(0, 2)).noneMatch(ensemble::isServing));
+            assertThat(listDivergedServers(ensemble)).doesNotContain(1);
+        }
+    }
+
+    /** Removes a table from the trees at {@code divergedIndexes}, and then logs a transaction of {@code leaderIndex} on all. */
+    private static void divergeDisks(TestEnsemble ensemble, List<Integer> divergedIndexes, int leaderIndex)
+            throws Exception {
+        ensemble.startAllServers();
+        createTable(ensemble, "first");
+        assertThat(listCatalogVersions(ensemble, 1)).hasSize(1);
+        stopServers(ensemble, 0, 1, 2);
+        ensemble.copyDisk(1, 0);
+        ensemble.copyDisk(1, 2);
+        for (int index : divergedIndexes) {
+            removeFromSnapshot(ensemble.getDataDirectory(index).toFile(), Znodes.getPath(Znodes.CATALOG, 1));
+        }
+        DataTree tree = new DataTree();
+        FileTxnSnapLog leader =
+                new FailStopStorage(ensemble.getDataDirectory(leaderIndex).toFile());
+        long zxid = leader.restore(tree, new HashMap<>(), (_, _, _) -> {}) + 1;
+        leader.close();
+        TxnHeader header = new TxnHeader(1, 1, zxid, 0, OpCode.createSession);
+        Request request = new Request(1, 1, OpCode.createSession, header, new CreateSessionTxn(1000), zxid);
+        request.setTxnDigest(new TxnDigest(2, tree.getTreeDigest()));
+        for (int index = 0; index < 3; index++) {
+            FileTxnSnapLog storage =
+                    new FailStopStorage(ensemble.getDataDirectory(index).toFile());
+            storage.append(request);
+            storage.commit();
+            storage.close();
+        }
+    }
+
+    private static void deleteLogFiles(Path dataDirectory) throws IOException {
+        for (File log : listLogFiles(dataDirectory)) {
+            Files.delete(log.toPath());
+        }
+    }
+
     private static List<Integer> listDivergedServers(TestEnsemble ensemble) {
         return Stream.of(0, 1, 2)
                 .filter(index -> Stream.of("version-2/diverged", "damaged")
@@ -134,7 +208,7 @@ class EnsembleDivergenceTest {
                 .toList();
     }
 
-    /** Writes a valid snapshot of the last zxid, so that only the next transaction can show the difference. */
+    /** Writes a valid snapshot of the last zxid, so that only a digest can show the difference. */
     private static void removeFromSnapshot(File dataDirectory, String path) throws Exception {
         FileTxnSnapLog storage = new FileTxnSnapLog(dataDirectory, dataDirectory);
         try {
