@@ -18,6 +18,8 @@ public final class PreparedStatements {
     /** For the texts and descriptions of all connections. A session keeps syntax trees and plans only by soft references. */
     private static final HeapLimiter NAMED_LIMITER = new HeapLimiter("prepared statements", 0.125, Duration.ZERO);
 
+    private static final PreparedTexts NAMED_TEXTS = new PreparedTexts(NAMED_LIMITER);
+
     private static final HeapLimiter UNNAMED_LIMITER = new HeapLimiter("unnamed statements", 0.0625, Duration.ZERO);
 
     private final Map<String, Prepared> statements = new HashMap<>();
@@ -46,15 +48,10 @@ public final class PreparedStatements {
             isUnnamedBound = false;
             isUnnamedPending = statement.sql().length() > MessageMemory.MAX_UNRESERVED_BYTES;
             if (isUnnamedPending) {
-                replaceReservation(
-                        name,
-                        PortalMemory.reserveImmediately(
-                                estimateBytes(statement, false) + PortalMemory.estimateTextBytes(statement.sql())));
+                replaceReservation(name, PortalMemory.reserveImmediately(estimateBytes(statement)));
             }
-        } else if (!tryReserveMemory(NAMED_LIMITER, name, estimateBytes(statement, !holdsText(statement.sql())))) {
-            throw SqlState.OUT_OF_MEMORY.toException(
-                    "the prepared statements of this gateway's sessions fill their %d bytes of heap; deallocate some",
-                    NAMED_LIMITER.getCapacityBytes());
+        } else {
+            replaceReservation(name, reserveNamedStatement(statement));
         }
         statements.put(name, statement);
     }
@@ -74,7 +71,10 @@ public final class PreparedStatements {
     void trimUnnamedStatement() {
         if (isUnnamedBound && isUnnamedPending && statements.get("") instanceof Prepared statement) {
             isUnnamedPending = false;
-            if (!tryReserveMemory(UNNAMED_LIMITER, "", estimateBytes(statement, true))) {
+            if (UNNAMED_LIMITER.tryReserveBytes(estimateBytes(statement))
+                    instanceof HeapLimiter.Reservation reservation) {
+                replaceReservation("", reservation);
+            } else {
                 removeStatement("");
             }
         }
@@ -99,12 +99,20 @@ public final class PreparedStatements {
         List.copyOf(statements.keySet()).forEach(this::removeStatement);
     }
 
-    private boolean tryReserveMemory(HeapLimiter limiter, String name, long byteCount) {
-        HeapLimiter.Reservation reservation = limiter.tryReserveBytes(byteCount);
-        if (reservation != null) {
-            replaceReservation(name, reservation);
+    private static HeapLimiter.Reservation reserveNamedStatement(Prepared statement) {
+        if (NAMED_TEXTS.tryReserveText(statement.sql()) instanceof HeapLimiter.Reservation text) {
+            if (NAMED_LIMITER.tryReserveBytes(estimateDescriptionBytes(statement))
+                    instanceof HeapLimiter.Reservation description) {
+                return () -> {
+                    description.close();
+                    text.close();
+                };
+            }
+            text.close();
         }
-        return reservation != null;
+        throw SqlState.OUT_OF_MEMORY.toException(
+                "the prepared statements of this gateway's sessions fill their %d bytes of heap; deallocate some",
+                NAMED_LIMITER.getCapacityBytes());
     }
 
     private void replaceReservation(String name, HeapLimiter.Reservation reservation) {
@@ -113,18 +121,14 @@ public final class PreparedStatements {
         }
     }
 
-    /** The PREPARE statements of one message share its text, which the first of them has reserved. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean holdsText(String sql) {
-        return statements.entrySet().stream()
-                .anyMatch(entry -> !entry.getKey().isEmpty() && entry.getValue().sql() == sql);
+    private static long estimateBytes(Prepared statement) {
+        return estimateDescriptionBytes(statement) + PortalMemory.estimateTextBytes(statement.sql());
     }
 
-    private static long estimateBytes(Prepared statement, boolean countsText) {
+    private static long estimateDescriptionBytes(Prepared statement) {
         List<ResultColumn> columns = statement.description().columns();
         return BYTES_PER_STATEMENT
                 + (long) BYTES_PER_COLUMN * (columns == null ? 0 : columns.size())
-                + (long) Long.BYTES * statement.parameterOids().size()
-                + (countsText ? (long) Character.BYTES * statement.sql().length() : 0);
+                + (long) Long.BYTES * statement.parameterOids().size();
     }
 }

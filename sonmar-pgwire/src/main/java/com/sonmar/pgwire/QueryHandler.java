@@ -57,6 +57,10 @@ final class QueryHandler implements AutoCloseable {
     void runSimpleQuery(MessageBody body) {
         String sql = body.readString();
         body.requireEnd();
+        if (sql.length() > MessageMemory.MAX_UNRESERVED_BYTES) {
+            // It may have a PREPARE statement.
+            sql = PreparedTexts.internText(sql);
+        }
         activity.startQuery(sql);
         statements.removeStatement("");
         closePortal("");
@@ -79,7 +83,7 @@ final class QueryHandler implements AutoCloseable {
 
     void parseStatement(MessageBody body) {
         String name = body.readString();
-        String sql = body.readString();
+        String sql = name.isEmpty() ? body.readString() : PreparedTexts.internText(body.readString());
         List<Integer> oids = new ArrayList<>();
         for (int remaining = body.readUnsignedShort(); remaining > 0; remaining--) {
             oids.add(body.readInt());

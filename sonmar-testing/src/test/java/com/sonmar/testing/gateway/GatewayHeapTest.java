@@ -133,6 +133,27 @@ class GatewayHeapTest {
         }
     }
 
+    @Test
+    void connectionsShareTheTextOfEqualPreparedStatements() throws IOException {
+        short zero = 0;
+        byte[] parse = WireClient.createMessage('P', "large", "SELECT length('" + LARGE_VALUE + "')", zero);
+        List<WireClient> clients = new ArrayList<>();
+        try {
+            for (int index = 0; index < 90; index++) {
+                WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY);
+                clients.add(client);
+                client.sendBytes(WireClient.STARTUP);
+                client.sendBytes(parse);
+                client.sendBytes(WireClient.createMessage('B', "", "large", zero, zero, zero));
+                assertThat(executeUnnamedPortal(client)).endsWith("5000000");
+            }
+        } finally {
+            for (WireClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
     /** Each connection's last query is its unnamed statement. */
     @Test
     void idleConnectionsDoNotRetainTheirLargeQueries() throws SQLException {
@@ -214,11 +235,11 @@ class GatewayHeapTest {
     @Test
     void refusesPortalsOfClosedStatementsThatExceedTheirMemory() throws IOException {
         short zero = 0;
-        byte[] parse = WireClient.createMessage('P', "large", "SELECT length('" + LARGE_VALUE + "')", zero);
         try (WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY)) {
             client.sendBytes(WireClient.STARTUP);
             for (int index = 0; index < 90; index++) {
-                client.sendBytes(parse);
+                client.sendBytes(
+                        WireClient.createMessage('P', "large", "SELECT length('" + LARGE_VALUE + index + "')", zero));
                 client.sendBytes(WireClient.createMessage('B', "portal_" + index, "large", zero, zero, zero));
                 client.sendBytes(WireClient.createMessage('C', "Slarge"));
             }
