@@ -40,6 +40,13 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
     public boolean canJoinWriteGroup() {
         return (command instanceof Command.Begin && !session.getTransaction().hasDeferredWrites())
                 || command instanceof Command.Rollback
+                // These fail outside a block, and so discard the group.
+                || command instanceof Command.Savepoint
+                || command instanceof Command.ReleaseSavepoint
+                || rollsBackToSavepoint()
+                || (command instanceof Command.CloseCursor(String name)
+                        && name != null
+                        && session.findCursorColumns(name).isEmpty())
                 || isSetting();
     }
 

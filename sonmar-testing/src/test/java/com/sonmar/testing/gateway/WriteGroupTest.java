@@ -3,6 +3,7 @@ package com.sonmar.testing.gateway;
 import static com.sonmar.testing.gateway.WireClient.createMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
@@ -81,6 +82,13 @@ class WriteGroupTest {
     void failedWriteDiscardsTheEarlierOnes(String write) throws Exception {
         client.sendBytes(createMessage('Q', DELETE + ";" + write));
         assertOutcome(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SAVEPOINT s", "RELEASE s", "ROLLBACK TO s", "CLOSE missing", "EXECUTE missing"})
+    void failedSessionCommandDiscardsTheGroup(String command) throws SQLException {
+        assertThatThrownBy(() -> cluster.execute(DELETE + ";" + command)).isInstanceOf(SQLException.class);
+        assertThat(cluster.queryRows("TABLE prices")).hasSize(2);
     }
 
     @Test
