@@ -6,6 +6,7 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.CollectingAggregate;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -75,13 +76,23 @@ final class CollectingAggregateExecutor {
         SortedGroups groups = new SortedGroups(unsorted.getOutputTypes(), groupKeys, runner.getBudget());
         groups.readGroups(
                 runner.streamRows(plans.executeNode(new PlanNode.Sort(unsorted, Lists.concatenate(groupKeys, order)))),
-                rows -> results.addRows(computeResults(aggregate, call, rows, groups.findStarts(rows), order)));
+                rows -> {
+                    try (MemoryBudget copies = runner.getBudget().createCopyBudget()) {
+                        results.addRows(computeResults(
+                                aggregate, call, rows, groups.findStarts(rows), order, copies.createReservation()));
+                    }
+                });
         List<DataType> types = Lists.concatenate(ColumnMapping.getTypes(node.groupKeys()), List.of(call.type()));
         return PipelineRelation.of(results, types);
     }
 
     private Batch computeResults(
-            CollectingAggregate aggregate, AggregateCall call, Batch rows, int[] starts, List<SortKey> order) {
+            CollectingAggregate aggregate,
+            AggregateCall call,
+            Batch rows,
+            int[] starts,
+            List<SortKey> order,
+            MemoryBudget.Reservation memory) {
         Batch arguments = Batches.sliceColumns(rows, keyCount, rows.columns().size());
         RowComparator valueComparator = RowComparator.create(rows, rows, order);
         VectorBuilder results = new VectorBuilder(call.type(), starts.length);
@@ -94,7 +105,7 @@ final class CollectingAggregateExecutor {
                 groupRows = repeatRowsWithEvenCounts(
                         groupRows, (LongVector) rows.columns().getLast());
             }
-            results.appendObject(aggregate.computeResult(arguments, groupRows));
+            results.appendObject(aggregate.computeResult(arguments, groupRows, memory));
         }
         return Batches.appendColumns(
                 Batches.sliceColumns(rows, 0, keyCount).select(starts, starts.length), Batch.of(results.build()));

@@ -39,10 +39,7 @@ public final class RetractableTable {
      * Returns false if a group lost more rows than it had; the table must then be discarded.
      */
     public boolean applyDelta(List<Batch> added, List<Batch> removed) {
-        for (Batch states : added) {
-            table.mergeStates(states);
-            updateSummary(states, false);
-        }
+        added.forEach(this::addStates);
         for (Batch states : removed) {
             table.subtractStates(states);
             updateSummary(states, true);
@@ -57,6 +54,11 @@ public final class RetractableTable {
         }
         dropEmptyGroups();
         return true;
+    }
+
+    public void addStates(Batch states) {
+        table.mergeStates(states);
+        updateSummary(states, false);
     }
 
     /** Returns the retractable states of the nonempty groups, or of the global group. Adding them to a new table copies this one. */

@@ -41,6 +41,11 @@ final class AggregateCollector implements OutputCollector {
     /** Once that is exceeded, a table only combines frequent keys, and a full batch more still fits the level 2 cache. */
     private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW_COUNT;
 
+    /** The limits of a batch of wide states: absolute, and as a fraction of the memory limit. */
+    private static final long MAX_STATE_BATCH_BYTES = 4 << 20;
+
+    private static final double MAX_STATE_BATCH_FRACTION = 1.0 / 32;
+
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final MemoryBudget budget;
@@ -101,7 +106,13 @@ final class AggregateCollector implements OutputCollector {
         if (hasSharedTable()) {
             streams.add(getSharedTable()::takeStates);
         }
-        return BatchStream.concatenate(streams);
+        BatchStream states = BatchStream.concatenate(streams);
+        return aggregator.isWide() ? states.flatMap(this::splitStates) : states;
+    }
+
+    private BatchStream splitStates(Batch states) {
+        return Batches.splitBySize(
+                states, Math.min(MAX_STATE_BATCH_BYTES, (long) (MAX_STATE_BATCH_FRACTION * budget.getLimitBytes())));
     }
 
     private synchronized boolean hasSharedTable() {
@@ -121,8 +132,10 @@ final class AggregateCollector implements OutputCollector {
         private GroupTable table = aggregator.createTable();
 
         void addRows(Batch rows) {
-            aggregator.addRows(table, rows);
-            updateReservation();
+            aggregator.splitRows(rows, () -> table.getGroupCount(), budget, slice -> {
+                aggregator.addRows(table, slice);
+                updateReservation();
+            });
         }
 
         void mergeSink(Sink other) {
@@ -157,10 +170,16 @@ final class AggregateCollector implements OutputCollector {
 
         void flushTable() {
             hasFlushed = true;
-            if (earlyOutput == null) {
-                getSharedTable().mergeStates(takeStates());
+            Consumer<Batch> target = earlyOutput == null ? getSharedTable()::mergeStates : earlyOutput;
+            if (aggregator.isWide()) {
+                // The reservation covers the states until the target has them, so that other sinks cannot take it
+                // meanwhile.
+                Batch states = table.getStates();
+                table = aggregator.createTable();
+                splitStates(states).forEach(target::accept);
+                memory.close();
             } else {
-                earlyOutput.accept(takeStates());
+                target.accept(takeStates());
             }
         }
 

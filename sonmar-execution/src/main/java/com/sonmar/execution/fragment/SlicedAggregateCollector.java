@@ -253,13 +253,11 @@ final class SlicedAggregateCollector implements OutputCollector {
             Table table = Objects.requireNonNullElseGet(idleTables.pollFirst(), this::createTable);
             for (Batch batch : input) {
                 table.rowCount().addAndGet(batch.rowCount());
+                Batch rows = batch.selectColumns(member.definition().columns());
                 member.aggregator()
-                        .addRows(
-                                table.groups(),
-                                batch.selectColumns(member.definition().columns()));
+                        .splitRows(rows, table.groups()::getGroupCount, budget, slice -> addSlice(table, slice));
             }
-            long sizeInBytes = table.groups().getSizeInBytes();
-            table.memory().resize(sizeInBytes);
+            long sizeInBytes = table.memory().getSizeInBytes();
             int groupCount = table.groups().getGroupCount();
             if (groupCount > (emittedBytes.get() == 0 ? MAX_CACHED_GROUP_COUNT : MAX_MERGED_GROUP_COUNT)
                     && (long) groupCount * MIN_ROWS_PER_GROUP > table.rowCount().get()) {
@@ -273,6 +271,14 @@ final class SlicedAggregateCollector implements OutputCollector {
                 for (Table idle = idleTables.poll(); idle != null; idle = idleTables.poll()) {
                     idle.memory().close();
                 }
+            }
+        }
+
+        /** A table that exceeds its limit is discarded, so it takes no more rows. */
+        private void addSlice(Table table, Batch rows) {
+            if (table.memory().getSizeInBytes() <= member.definition().maxTableBytes()) {
+                member.aggregator().addRows(table.groups(), rows);
+                table.memory().resize(table.groups().getSizeInBytes());
             }
         }
 

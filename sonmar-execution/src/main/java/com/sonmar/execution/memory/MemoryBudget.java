@@ -27,6 +27,7 @@ public final class MemoryBudget implements AutoCloseable {
     private long reservedBytes;
     private @Nullable SpillFile spillFile;
     private boolean isClosed;
+    private boolean hasQueryLimit = true;
 
     /** Creates a budget outside the process's pool, for short work. It does not spill and need not be closed. */
     public MemoryBudget(long limitBytes) {
@@ -81,6 +82,21 @@ public final class MemoryBudget implements AutoCloseable {
     /** Returns a budget whose memory counts towards this one, and which can be closed earlier. */
     public MemoryBudget createPhase() {
         return new MemoryBudget(this);
+    }
+
+    /**
+     * Returns a budget for short-lived copies of what this one holds. They count towards the pool, but not a second time
+     * towards the query's limit. The caller closes it.
+     */
+    public MemoryBudget createCopyBudget() {
+        if (parent != null) {
+            return parent.createCopyBudget();
+        }
+        synchronized (lock) {
+            MemoryBudget copies = new MemoryBudget(pool, share, ticket, spillListener);
+            copies.hasQueryLimit = false;
+            return copies;
+        }
     }
 
     public Reservation createReservation() {
@@ -141,7 +157,9 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private void reserveBytes(long additionalBytes) {
-        pool.checkQueryLimit(reservedBytes + additionalBytes);
+        if (hasQueryLimit) {
+            pool.checkQueryLimit(reservedBytes + additionalBytes);
+        }
         updateShare(additionalBytes);
         if (ticket != null && pool.isContended(share, additionalBytes)) {
             ticket.requireExclusivePermit();

@@ -40,8 +40,6 @@ public final class WindowEvaluator {
     /** The indexes of partitions, peer groups and frames. */
     private static final long INDEX_BYTES_PER_ROW = 64;
 
-    private static final long COLLECTED_VALUE_BYTES = 32;
-
     private final Batch rows;
     private final EvaluationContext context;
 
@@ -201,8 +199,12 @@ public final class WindowEvaluator {
                                 toSelectedRow.applyAsInt(part.starts()[current]),
                                 toSelectedRow.applyAsInt(part.ends()[current])))
                         .toArray();
-                result = aggregate.computeResult(arguments, frameRows);
-                memory.grow(result instanceof List<?> array ? COLLECTED_VALUE_BYTES * array.size() : 0);
+                long previousBytes = memory.getSizeInBytes();
+                result = aggregate.computeResult(arguments, frameRows, memory);
+                if (result instanceof ByteString) {
+                    // Each row that copies the text reserves it below.
+                    memory.resize(previousBytes);
+                }
             }
             memory.grow(result instanceof ByteString text ? 2L * text.bytes().length : 0);
             results.appendObject(result);

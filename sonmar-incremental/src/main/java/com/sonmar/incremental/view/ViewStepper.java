@@ -21,6 +21,9 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
     /** The parts of a window, from its start, that are read again for a group that has forgotten too much. */
     private static final List<Integer> REREAD_DIVISORS = List.of(64, 8);
 
+    /** Between the additions and the removals of a step, a state has the groups of two windows. */
+    private static final int MAX_TRANSIENT_SIZE_FACTOR = 3;
+
     /**
      * Returns the fragment's output from the locked {@code view}, or nothing if a state has forgotten too much. That happens
      * to an extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
@@ -124,7 +127,9 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
             IncrementalView view, RetractableTable table, IncrementalView.Version target, CacheResult delta) {
         CacheOutcome outcome = CacheOutcome.NOT_SUBTRACTABLE;
         try {
-            if (delta.batches().isEmpty() || table.applyDelta(delta.getAdded(), delta.getRemoved())) {
+            if (!tryAddStates(table, delta.getAdded())) {
+                outcome = CacheOutcome.STATE_TOO_LARGE;
+            } else if (delta.batches().isEmpty() || table.applyDelta(List.of(), delta.getRemoved())) {
                 outcome =
                         table.getSizeInBytes() > maxStateBytes ? CacheOutcome.STATE_TOO_LARGE : CacheOutcome.REFRESHED;
             }
@@ -136,5 +141,16 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
             }
         }
         return CacheResult.of(outcome, delta.summary().readRowCount(), List.of());
+    }
+
+    /** Returns false as soon as {@code table} is too large to take another batch. */
+    private boolean tryAddStates(RetractableTable table, List<Batch> added) {
+        for (int index = 0; index < added.size(); index++) {
+            if (index > 0 && table.getSizeInBytes() / MAX_TRANSIENT_SIZE_FACTOR > maxStateBytes) {
+                return false;
+            }
+            table.addStates(added.get(index));
+        }
+        return true;
     }
 }
