@@ -1,5 +1,6 @@
 package com.sonmar.node;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.sonmar.common.concurrent.Futures;
@@ -34,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.xerial.snappy.Snappy;
 
 /** One node: the transport, the HTTP server, the metadata client and the role that uses them. */
 public final class Node implements AutoCloseable {
@@ -68,6 +70,7 @@ public final class Node implements AutoCloseable {
         if (Set.of(Role.GATEWAY, Role.WORKER, Role.SCANNER).contains(settings.get(NodeSettings.ROLE))) {
             CarrierWatchdog.startOnce();
         }
+        loadCompressionLibraries(settings.get(NodeSettings.ROLE));
         String host = settings.get(NodeSettings.HOST);
         Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
         resources.register(DirectoryLock.acquire(dataDirectory));
@@ -211,6 +214,16 @@ public final class Node implements AutoCloseable {
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** A library's first use unpacks it into the temporary directory. If that is full, its class stays unusable. */
+    private static void loadCompressionLibraries(Role role) {
+        if (Set.of(Role.GATEWAY, Role.WORKER, Role.SCANNER, Role.TIERING).contains(role)) {
+            Native.load();
+        }
+        if (role == Role.GATEWAY) {
+            LOG.debug("Loaded Snappy {} for Kafka sources", Snappy.getNativeLibraryVersion());
         }
     }
 }

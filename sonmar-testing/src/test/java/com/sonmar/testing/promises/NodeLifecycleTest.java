@@ -133,6 +133,25 @@ class NodeLifecycleTest {
         }
     }
 
+    @Test
+    void workersReadTheirFirstFileWithFullDisks() throws Exception {
+        LocalCluster processes = cluster.getProcesses();
+        for (NodeStatus worker : processes.getNodes(Role.WORKER)) {
+            processes.stopNode(worker.name());
+            processes.startNode(worker.name());
+        }
+        processes.waitUntilReady();
+        try (SqlClient client = PromiseClusters.connect(cluster, 0);
+                FullDisks _ = new FullDisks(processes.getNodes(Role.WORKER))) {
+            client.execute("CREATE TABLE events AS SELECT md5(id::text) AS note FROM generate_series(1, 1000) id");
+            client.execute("CALL sonmar.tier('events')");
+
+            assertThat(client.queryValue("SELECT sum(length(note)) FROM events"))
+                    .isEqualTo("32000");
+        }
+        processes.waitUntilReady();
+    }
+
     /** A write that reaches a log before its disks are known to be full waits for space, or its outcome is unknown. */
     @Test
     void fullLogDisksRefuseWritesAndServeReads() throws Exception {
