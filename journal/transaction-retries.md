@@ -26,6 +26,14 @@ unless the difference is proven harmless: the common table has the same rows at 
 
 Evaluating the other writes at the first attempt's cut was rejected: a second copy of a moved table would be stored twice. A dependency through the client stays invisible, such as a bound that it has queried and sends as a constant.
 
+## Destructive retries
+
+Four patches tried to prove particular retries with `TRUNCATE`, `DROP TABLE` or `DROP COLUMN` harmless, and each proof had a gap: a work table, an empty result, a renamed column.
+A retried copy with such DDL is now refused, unless it only reloads its target. The cost is that harmless retries are refused too, so the error tells whether the write is complete.
+
+`DestructiveRetryGuard` checks each commit. A message commits its DDL statement by statement, so `MessageRetryCheck` also looks up its keys before the first one runs. Separate messages and pipelines
+show a key only after their earlier DDL has committed. If that has truncated the copy's target, a refusal would leave it empty, so the copy runs under `CopiedTableGuard`.
+
 ## What cannot be told apart
 
 | Requests | Choice |

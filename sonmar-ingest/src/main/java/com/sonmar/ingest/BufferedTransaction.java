@@ -210,6 +210,11 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public @Nullable IdempotentWrite findLastIdempotentWrite() {
+        return writes.getLast() instanceof RegisteredWrite write ? write : null;
+    }
+
+    @Override
     public boolean hasSkippedReader(long tableId) {
         return coverageByTableId.values().stream().anyMatch(coverage -> coverage.hasSkippedReader(tableId));
     }

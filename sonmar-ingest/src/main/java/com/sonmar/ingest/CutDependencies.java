@@ -7,7 +7,9 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +28,8 @@ final class CutDependencies {
     /** By table ID, the keys that were unused at their preview, and on whose writes others depend. */
     private final SetMultimap<Long, String> previewedKeys = HashMultimap.create();
 
-    /** The retried writes of the message so far, without their rows. */
-    private final List<Entry> retriedEntries = new ArrayList<>();
+    /** The retried writes of the message so far, without their rows, by the evaluator that identifies each. */
+    private final Map<CutEvaluator, Entry> retriedEntries = new LinkedHashMap<>();
 
     private boolean hasCheckedWrites;
 
@@ -109,10 +111,12 @@ final class CutDependencies {
     }
 
     void inheritRetriedWrites(CutDependencies previous) {
-        entries.addAll(previous.retriedEntries);
+        entries.addAll(previous.retriedEntries.values());
     }
 
     void releaseWrites() {
+        // A write may have become a retry when it registered its key.
+        recordRetriedWrites(Set.of());
         entries.clear();
     }
 
@@ -123,10 +127,14 @@ final class CutDependencies {
         }
         checkEntries(skippedIndexes, countChange);
         hasCheckedWrites = true;
+        recordRetriedWrites(skippedIndexes);
+    }
+
+    private void recordRetriedWrites(Set<Integer> skippedIndexes) {
         entries.stream()
                 .filter(entry -> !entry.inputs().isEmpty() && entry.isRetried(skippedIndexes))
                 .map(Entry::toEarlierGroup)
-                .forEach(retriedEntries::add);
+                .forEach(entry -> retriedEntries.put(entry.cut(), entry));
     }
 
     private void checkEntries(Set<Integer> skippedIndexes, BufferedWrite.CountChange countChange) {
@@ -156,7 +164,7 @@ final class CutDependencies {
             previewedKeys.put(fixed.getTable().id(), key);
         }
         if (fixed.isRetried(skippedIndexes)
-                && other.hasNewRows(skippedIndexes)
+                && !other.isRetried(skippedIndexes)
                 && !conditions.stream().allMatch(CutComparison::isProven)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "the write to table \"%s\" keeps the source rows and the time of an earlier attempt, so a write to table \"%s\" that uses the current ones could lose rows; retry the first of them on its own, check the tables, and run the transaction with new keys",

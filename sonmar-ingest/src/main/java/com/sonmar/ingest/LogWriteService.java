@@ -14,9 +14,11 @@ import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.union.Cut;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -79,6 +81,25 @@ public final class LogWriteService implements WriteService {
     public Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey) {
         return Optional.ofNullable(new IdempotentRequest(context.log(), table, idempotencyKey).findRegistration())
                 .map(registration -> registration.attempt().catalogVersion());
+    }
+
+    @Override
+    public Optional<Cut> findRegisteredCut(TableDefinition table, String idempotencyKey) {
+        return Optional.ofNullable(new IdempotentRequest(context.log(), table, idempotencyKey).findRegistration())
+                .map(registration -> registration.attempt().cut());
+    }
+
+    @Override
+    public boolean isWriteComplete(TableDefinition table, String idempotencyKey) {
+        IdempotentRequest request = new IdempotentRequest(context.log(), table, idempotencyKey);
+        KeyRegistration registration = request.findRegistration();
+        if (registration == null || !(registration.attempt().layout() instanceof PartLayout layout)) {
+            return request.findCompletion().isPresent();
+        }
+        return request
+                .findParts(layout.shards(), request.createIdentities(registration, layout.shards(), table, false))
+                .stream()
+                .allMatch(OptionalLong::isPresent);
     }
 
     /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. */

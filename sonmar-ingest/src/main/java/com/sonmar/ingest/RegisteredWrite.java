@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * with identities that name its own TRUNCATE. If the first attempt follows a TRUNCATE that its session has committed, its
  * parts likewise belong to the table's last TRUNCATE. {@link KeyCoverage} deals with its other writes to the table.
  */
-final class RegisteredWrite implements BufferedWrite {
+final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
     private final WriteContext context;
     private final TableDefinition table;
     private final IdempotentRequest request;
@@ -124,12 +124,13 @@ final class RegisteredWrite implements BufferedWrite {
         reportedRowCount = remainder.getRowCount();
     }
 
-    @Nullable
-    Cut findRegisteredCut() {
+    @Override
+    public @Nullable Cut findRegisteredCut() {
         return isRetry() ? requireNonNull(registration).attempt().cut() : null;
     }
 
-    boolean isRetry() {
+    @Override
+    public boolean isRetry() {
         return registration != null && !request.isOwn(registration);
     }
 
@@ -141,7 +142,8 @@ final class RegisteredWrite implements BufferedWrite {
         return table;
     }
 
-    String getClientKey() {
+    @Override
+    public String getClientKey() {
         return request.getClientKey();
     }
 
@@ -153,12 +155,17 @@ final class RegisteredWrite implements BufferedWrite {
                 : registration.attempt().attemptId();
     }
 
-    /** Throws 40003, now or at the commit, if another attempt is the first of the key. */
-    void requireFirstAttempt() {
+    @Override
+    public void requireFirstAttempt() {
         hasDependentWrites = true;
         if (isRetry()) {
             throw outcome.createOverlapError(getClientKey());
         }
+    }
+
+    @Override
+    public boolean restoresTruncatedRows() {
+        return isRetry() && precedingChanges.truncation() == Truncation.COMMITTED && !isComplete() && !hasStoredPart();
     }
 
     void markTargetCopied() {

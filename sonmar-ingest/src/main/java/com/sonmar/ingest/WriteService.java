@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.union.Cut;
 import java.util.Optional;
 
 /**
@@ -16,6 +17,12 @@ public interface WriteService extends AutoCloseable {
 
     /** Returns the catalog version with which the first attempt of {@code idempotencyKey} was planned, if one is registered. */
     Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey);
+
+    /** Returns the cut of the first attempt of {@code idempotencyKey}, if one is registered and its rows depend on a cut. */
+    Optional<Cut> findRegisteredCut(TableDefinition table, String idempotencyKey);
+
+    /** Returns whether all parts of the write with {@code idempotencyKey} are known to be stored. */
+    boolean isWriteComplete(TableDefinition table, String idempotencyKey);
 
     /** Validates and appends one write, and returns its row count once every row is acknowledged. */
     default long execute(WriteCommand command, WriteOptions options) {

@@ -60,6 +60,10 @@ public interface WriteTransaction extends AutoCloseable {
     /** Returns the number of the last write's rows that earlier attempts have stored, or nothing unless it is a retry. */
     OptionalLong findRetriedRowCount();
 
+    /** Returns the last write, or null if it has no idempotency key. It retains its rows. */
+    @Nullable
+    IdempotentWrite findLastIdempotentWrite();
+
     /** Returns whether a write that an earlier attempt has applied, and this one skips, would use rows of the table. */
     boolean hasSkippedReader(long tableId);
 

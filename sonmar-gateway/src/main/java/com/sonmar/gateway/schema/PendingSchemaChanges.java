@@ -127,6 +127,24 @@ public final class PendingSchemaChanges {
                 .anyMatch(step -> !Collections.disjoint(step.droppedColumnIds().get(tableId), columnIds));
     }
 
+    /** Returns the tables that a step drops or truncates. */
+    public List<Long> listEmptiedTableIds() {
+        return steps.stream().flatMap(step -> step.emptiedTableIds().stream()).toList();
+    }
+
+    public boolean dropsAnyTable() {
+        return steps.stream()
+                .anyMatch(step -> step.command() instanceof SchemaCommand.Drop
+                        && !step.emptiedTableIds().isEmpty());
+    }
+
+    /** Returns whether a step drops a column of a table whose ID {@code isSelected} accepts. */
+    public boolean dropsAnyColumn(LongPredicate isSelected) {
+        return steps.stream()
+                .flatMap(step -> step.droppedColumnIds().keySet().stream())
+                .anyMatch(isSelected::test);
+    }
+
     /** Returns whether this session has committed the last TRUNCATE of {@code table}. */
     public boolean hasCommittedTruncate(TableDefinition table) {
         return Long.valueOf(table.truncateVersion()).equals(truncateVersionsByTableId.get(table.id()));

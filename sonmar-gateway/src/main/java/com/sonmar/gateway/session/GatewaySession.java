@@ -23,6 +23,7 @@ import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.union.Cut;
@@ -81,6 +82,9 @@ public final class GatewaySession implements Session {
             statements = services.planner().parseStatements(sql);
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
+        }
+        if (statements.size() > 1 && statements.stream().anyMatch(SchemaCommand.class::isInstance)) {
+            new MessageRetryCheck(this, new MessageChanges(this, statements)).checkMessage();
         }
         return IntStream.range(0, statements.size())
                 .mapToObj(index -> {
@@ -158,6 +162,7 @@ public final class GatewaySession implements Session {
         statementMemory.releaseMemory();
         logEntry = null;
         loadTicket.endQuery();
+        transaction.endMessage();
         if (transaction.isInBlock()) {
             transaction.releaseStatementCuts();
         } else {

@@ -282,7 +282,11 @@ final class PlannedStatement implements SessionStatement {
         return session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
     }
 
-    private BoundStatement planWithCatalog(Catalog catalog) {
+    DataStatement getStatement() {
+        return statement;
+    }
+
+    BoundStatement planWithCatalog(Catalog catalog) {
         TableLookup tables = new CatalogLookup(catalog, session.getServices().systemTables());
         return session.getServices().planner().plan(statement, tables, parameterTypes, findLiteralTimeZone());
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a retry with the catalog of its idempotency key's first attempt. The target has its current columns, under their former names, if the
@@ -25,13 +26,7 @@ record RetryPlanner(GatewaySession session) {
     Optional<BoundStatement> planRetry(
             DataStatement statement, Catalog current, Function<Catalog, BoundStatement> planner) {
         String key = session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
-        TableReference target = switch (statement.syntax()) {
-            case StatementNode.InsertNode insert -> insert.table();
-            case StatementNode.UpdateNode update -> update.table();
-            case StatementNode.DeleteNode delete -> delete.table();
-            case StatementNode.CopyFromNode copy -> copy.table();
-            default -> null;
-        };
+        TableReference target = findTarget(statement);
         if (key == null || target == null) {
             return Optional.empty();
         }
@@ -40,6 +35,16 @@ record RetryPlanner(GatewaySession session) {
                 .filter(first ->
                         first.target().name().equals(first.currentTarget().name()))
                 .flatMap(first -> planWithFirstCatalog(statement, first, planner));
+    }
+
+    static @Nullable TableReference findTarget(DataStatement statement) {
+        return switch (statement.syntax()) {
+            case StatementNode.InsertNode insert -> insert.table();
+            case StatementNode.UpdateNode update -> update.table();
+            case StatementNode.DeleteNode delete -> delete.table();
+            case StatementNode.CopyFromNode copy -> copy.table();
+            default -> null;
+        };
     }
 
     /** Returns whether {@code current} lacks the table of {@code planned}, or has it in another layout. */
@@ -109,7 +114,7 @@ record RetryPlanner(GatewaySession session) {
                 .equals(columns.stream().map(Column::id).toList());
     }
 
-    private static Optional<BoundStatement> tryPlan(Function<Catalog, BoundStatement> planner, Catalog catalog) {
+    static Optional<BoundStatement> tryPlan(Function<Catalog, BoundStatement> planner, Catalog catalog) {
         try {
             return Optional.of(planner.apply(catalog));
         } catch (SqlException _) {

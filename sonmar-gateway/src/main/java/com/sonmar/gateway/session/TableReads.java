@@ -12,6 +12,7 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -61,6 +62,14 @@ final class TableReads {
         }
         if (storedRowCount.isPresent()) {
             command.listSourceTables().forEach(source -> retriedSourceIds.add(source.id()));
+        }
+    }
+
+    /** Records that a write has stored the rows of {@code sources} at another attempt's {@code firstCut}, whichever cut it has read. */
+    void recordRetriedSources(List<TableDefinition> sources, Cut firstCut) {
+        for (TableDefinition source : sources) {
+            recordScan(new PlanNode.Scan(source, List.of()), new TableRead(firstCut, true, false, 0));
+            retriedSourceIds.add(source.id());
         }
     }
 

@@ -49,6 +49,7 @@ final class Transaction {
     private final PendingSchemaChanges schemaChanges;
     private final TableReads reads = new TableReads();
     private final CommitOrder commitOrder;
+    private final DestructiveRetryGuard retryGuard;
     private final DeferredWrites deferredWrites = new DeferredWrites();
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -87,6 +88,7 @@ final class Transaction {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), user);
         commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard(), reads);
+        retryGuard = new DestructiveRetryGuard(services, schemaChanges, reads);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -258,6 +260,7 @@ final class Transaction {
                 ? writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null)
                 : deferredWrites.addWrite(writes, command, options);
         reads.recordWrite(writes, command);
+        retryGuard.recordWrite(writes, command, tagPrefixes.size());
         commitOrder.checkRowsCopied(writes, command, rowCount);
         if (options.idempotencyKey() != null) {
             reads.recordReplacedTables(schemaChanges.getCatalog(cuts.getSharedCut()));
@@ -282,6 +285,10 @@ final class Transaction {
         reportedTagCount = tagPrefixes.size();
     }
 
+    void endMessage() {
+        retryGuard.endMessage(isInBlock());
+    }
+
     /** An idle transaction must not delay expiry, unless it is REPEATABLE READ. */
     void releaseStatementCuts() {
         if (writes != null) {
@@ -293,8 +300,12 @@ final class Transaction {
     List<String> commitWriteGroup() {
         long startNanos = System.nanoTime();
         WriteTransaction group = requireNonNull(writes);
-        List<Long> rowCounts = runKeepingReload(() -> deferredWrites.commitGroup(
-                group, reportedTagCount, (command, rowCount) -> commitOrder.checkRowsCopied(group, command, rowCount)));
+        List<Long> rowCounts =
+                runKeepingReload(() -> deferredWrites.commitGroup(group, reportedTagCount, (command, rowCount) -> {
+                    retryGuard.recordWrite(group, command, tagPrefixes.size());
+                    commitOrder.checkRowsCopied(group, command, rowCount);
+                }));
+        retryGuard.recordCommit();
         reads.recordCommit(group);
         previousGroup = group;
         services.metrics()
@@ -313,7 +324,7 @@ final class Transaction {
     void commit() {
         status = TransactionStatus.IDLE;
         savepoints.clear();
-        commitChanges();
+        commitChanges(true);
         variables.commitChanges();
         cursors.markCommitted();
         releaseResources();
@@ -323,7 +334,7 @@ final class Transaction {
     void commitSchemaStatement() {
         boolean hasAppendedRows = reads.hasAppendedRows();
         try {
-            commitChanges();
+            commitChanges(false);
         } catch (SonmarException e) {
             throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
                     ? WriteOutcome.toUnknownOutcome(e)
@@ -332,9 +343,10 @@ final class Transaction {
     }
 
     /** Commits the DDL and the buffered writes. */
-    private void commitChanges() {
+    private void commitChanges(boolean isBlock) {
         long startNanos = System.nanoTime();
         if (schemaChanges.getStepCount() > 0) {
+            retryGuard.checkCommit(isBlock);
             cuts.releaseSharedCut();
             if (writes == null) {
                 commitOrder.commitSchemaChanges();
@@ -346,6 +358,7 @@ final class Transaction {
         }
         if (writes != null) {
             services.metrics().recordWrite(startNanos, provisionalRowCount);
+            retryGuard.recordCommit();
             reads.recordCommit(writes);
             closeWrites();
         }
@@ -373,6 +386,7 @@ final class Transaction {
             commitOrder.rollBackTo(savepoint.writeMarker());
         }
         tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
+        retryGuard.rollBackTo(savepoint.statementCount());
         provisionalRowCount = savepoint.rowCount();
         if (schemaChanges.getStepCount() > savepoint.schemaStepCount()) {
             reads.restoreNames(savepoint.readTableNames());
@@ -415,6 +429,7 @@ final class Transaction {
         reportedTagCount = 0;
         reloadMarker = 0;
         commitOrder.clear();
+        retryGuard.rollBackTo(0);
         deferredWrites.clear();
         provisionalRowCount = 0;
         if (writes != null) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Retries of statements that name columns which have changed since their first attempt. */
@@ -148,6 +149,21 @@ class AlteredRetryTest extends TwoSessionFixture {
         first.execute(SET_KEY + write);
 
         assertRows("(SELECT audit FROM target) audits", expectedJson);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the changed row no longer has the first attempt's columns",
+            withExceptions = SQLException.class)
+    void wholeRowRetryCompletesAChangedRow() throws SQLException {
+        String write = SET_KEY + "UPDATE target SET audit = row_to_json(target)::text";
+        first.execute("ALTER TABLE target ADD audit text; INSERT INTO target VALUES (1, 10)");
+        interruptBeforeAppend(write);
+        second.execute("ALTER TABLE target ADD m int; UPDATE target SET m = 5");
+
+        first.execute(write);
+
+        assertRows("(SELECT count(audit), max(m) FROM target) audits", "1:5");
     }
 
     @Test

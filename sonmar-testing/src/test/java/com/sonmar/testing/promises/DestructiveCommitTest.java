@@ -51,7 +51,7 @@ class DestructiveCommitTest extends TwoSessionFixture {
     void retriedPublicationKeepsItsTarget() throws SQLException {
         first.execute(FIRST_INSERT);
         first.execute(PUBLISH + "COMMIT");
-        first.execute(PUBLISH + "COMMIT");
+        first.assertFails("0A000", PUBLISH + "COMMIT");
         assertRows("target", "1:10");
 
         second.execute(SECOND_INSERT);
@@ -107,14 +107,24 @@ class DestructiveCommitTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 SET_KEY + COPY + "TRUNCATE source",
-                SET_KEY + COPY + "SELECT 1; DELETE FROM source",
                 FIRST_INSERT + SET_KEY + COPY + "TRUNCATE source",
                 "TRUNCATE source;" + FIRST_INSERT + "TABLE source;" + SET_KEY + COPY + "TRUNCATE source",
                 "DROP TABLE IF EXISTS source;" + CREATE_SOURCE + FIRST_INSERT + SET_KEY + COPY + "DROP TABLE source",
                 "CREATE TABLE first_copy AS TABLE source;" + SET_KEY
                         + "INSERT INTO target TABLE first_copy; DROP TABLE first_copy"
             })
-    void retriedMessageRemovesItsOwnRows(String message) throws SQLException {
+    void retriedCopyWithDestructiveDdlIsRefused(String message) throws SQLException {
+        first.execute(FIRST_INSERT);
+        first.execute(message);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.assertFails("0A000", "DROP TABLE IF EXISTS first_copy;" + message);
+            assertRows("target", "1:10");
+        }
+    }
+
+    @Test
+    void retriedMessageRemovesItsOwnRows() throws SQLException {
+        String message = SET_KEY + COPY + "SELECT 1; DELETE FROM source";
         first.execute(FIRST_INSERT);
         for (int attempt = 0; attempt < 3; attempt++) {
             first.execute(message);
@@ -131,10 +141,12 @@ class DestructiveCommitTest extends TwoSessionFixture {
     }
 
     @Test
-    void retriedMessageCompletesItsMigration() throws SQLException {
+    void interruptedMigrationIsCompletedByItsRemainingStatement() throws SQLException {
         String update = SET_KEY + "UPDATE source SET m = n;";
         first.execute(FIRST_INSERT + "ALTER TABLE source ADD m bigint;" + update);
-        first.execute(update + "ALTER TABLE source DROP n");
+        first.assertFails("0A000", update + "ALTER TABLE source DROP n");
+        assertRows("source", "1:10:10");
+        first.execute("ALTER TABLE source DROP n");
         assertRows("source", "1:10");
     }
 

@@ -64,6 +64,12 @@ final class InProcessDatabase implements AutoCloseable {
         client = openClient();
     }
 
+    /** Returns a client that sends all statements of a text in one message. */
+    SqlClient openSimpleQueryClient() throws SQLException {
+        return new SqlClient(DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + sqlPort + "/sonmar?user=sonmar&preferQueryMode=simple"));
+    }
+
     SqlClient openClient() throws SQLException {
         return new SqlClient(
                 DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + sqlPort + "/sonmar?user=sonmar"));

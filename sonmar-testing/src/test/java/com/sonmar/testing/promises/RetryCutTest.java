@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Retries in which a write with a key keeps its first attempt's cut, while the tables and the time have changed. */
 class RetryCutTest extends TwoSessionFixture {
@@ -190,6 +191,19 @@ class RetryCutTest extends TwoSessionFixture {
             first.execute(BEGIN + SET_KEY + write + "; COMMIT");
             assertRows("target", "1:11 2:20");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the DELETE cannot omit the changed row", withExceptions = SQLException.class)
+    void retryCompletesAMoveWhoseSourceRowHasChanged() throws SQLException {
+        String move = COPY + "DELETE FROM source";
+        interruptBeforeAppend(move);
+        second.execute("UPDATE source SET n = 11 WHERE id = 1");
+
+        first.execute(move);
+
+        assertRows("source", "1:11");
+        assertRows("target", "1:10 2:20");
     }
 
     @Test

@@ -1,0 +1,156 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.testing.SqlClient;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Retries of a copy beside TRUNCATE, DROP TABLE or DROP COLUMN. */
+class DestructiveRetryTest extends TwoSessionFixture {
+    private static final String SET_KEY = "SET sonmar.idempotency_key = 'key';";
+    private static final String COPY = SET_KEY + "INSERT INTO target TABLE source;";
+    private static final String RELOAD = "TRUNCATE target;" + COPY;
+    private static final String REBUILD = "INSERT INTO report TABLE source;";
+    private static final String CREATE_COPY = "CREATE TABLE first_copy AS TABLE source;";
+    private static final String ALL_ROWS = """
+            SELECT 'source', * FROM source UNION ALL SELECT 'target', * FROM target
+            UNION ALL SELECT 'report', * FROM report ORDER BY 1, 2""";
+
+    private SqlClient client;
+
+    @BeforeEach
+    void openClient() throws SQLException {
+        client = database.openSimpleQueryClient();
+        client.execute("DROP TABLE IF EXISTS report; CREATE TABLE report (id int PRIMARY KEY, n bigint);"
+                + "INSERT INTO source VALUES (1, 10)");
+    }
+
+    @AfterEach
+    void closeClient() throws SQLException {
+        client.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; DROP TABLE report; CREATE TABLE report AS TABLE source;" + COPY + "TRUNCATE source; COMMIT",
+                "BEGIN; TRUNCATE report;" + REBUILD + COPY + "DELETE FROM source; COMMIT",
+                "BEGIN;" + COPY + "DELETE FROM report;" + REBUILD + "DELETE FROM source; COMMIT",
+                "BEGIN;" + COPY + "COMMIT; TRUNCATE source",
+                "TRUNCATE report;" + REBUILD + COPY + "TRUNCATE source",
+                "TRUNCATE target; BEGIN;" + COPY + "TRUNCATE source; COMMIT",
+                "TRUNCATE target; INSERT INTO report SELECT 1, count(*) FROM source;" + COPY + "DELETE FROM source",
+                RELOAD + "UPDATE target SET n = n * 100 WHERE id IN (SELECT id FROM source)",
+                REBUILD + SET_KEY + "INSERT INTO target TABLE report; TRUNCATE source, report",
+                CREATE_COPY + SET_KEY + "INSERT INTO target TABLE first_copy; TRUNCATE source; DROP TABLE first_copy",
+                CREATE_COPY + "TRUNCATE source;" + SET_KEY
+                        + "INSERT INTO source TABLE first_copy; DROP TABLE first_copy",
+                "DEALLOCATE ALL; PREPARE copy_rows AS INSERT INTO target TABLE source; TRUNCATE report;" + REBUILD
+                        + SET_KEY + "EXECUTE copy_rows; TRUNCATE source"
+            })
+    void refusedRetryChangesNothing(String message) throws SQLException {
+        client.execute(message);
+        assertRefusedWithoutChange(message);
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        assertRefusedWithoutChange(message);
+    }
+
+    @Test
+    void retriedMigrationKeepsItsColumn() throws SQLException {
+        String migration = "ALTER TABLE source ADD m bigint;" + SET_KEY
+                + "UPDATE source SET m = n; ALTER TABLE source DROP n; ALTER TABLE source RENAME m TO n";
+        client.execute(migration);
+        assertRefusedWithoutChange(migration);
+
+        first.assertFails("0A000", migration);
+        assertRows("(SELECT n FROM source) amounts", "10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RELOAD,
+                RELOAD + "INSERT INTO report SELECT 1, count(*) FROM target",
+                RELOAD + "TRUNCATE report;" + SET_KEY + REBUILD,
+                "TRUNCATE target, report;" + COPY + SET_KEY + REBUILD,
+                "BEGIN;" + RELOAD + "DELETE FROM report; COMMIT",
+                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY,
+                "TRUNCATE report;" + SET_KEY + "INSERT INTO target VALUES (1, 10) ON CONFLICT DO NOTHING"
+            })
+    void retryIsAccepted(String message) throws SQLException {
+        for (SqlClient session : List.of(client, client, first, client)) {
+            session.execute(message);
+            assertRows("target", "1:10");
+        }
+    }
+
+    @Test
+    void retryRestoresATableThatAnEarlierMessageHasTruncated() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("TRUNCATE target");
+            client.execute("BEGIN;" + COPY + "TRUNCATE source; COMMIT");
+            assertRows("target", "1:10");
+        }
+        client.execute("TRUNCATE target");
+        client.assertFails("0A000", COPY + "TRUNCATE source");
+        assertRows("target", "1:10");
+    }
+
+    @Test
+    void errorTellsWhetherTheWriteIsComplete() throws SQLException {
+        interruptBeforeAppend(COPY);
+        assertThatThrownBy(() -> client.execute(COPY + "TRUNCATE source")).hasMessageContaining("is incomplete");
+        client.execute(COPY);
+        assertThatThrownBy(() -> client.execute(COPY + "TRUNCATE source")).hasMessageContaining("is complete");
+        client.execute("TRUNCATE source");
+        assertRows("target", "1:10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT; TRUNCATE source", "TRUNCATE source; COMMIT"})
+    void overtakenAttemptKeepsAnUncopiedRow(String ending) throws SQLException {
+        first.execute("BEGIN;" + COPY);
+        second.execute("UPDATE source SET n = 11");
+        client.execute("BEGIN;" + COPY);
+        first.execute("COMMIT");
+
+        client.assertFails(ending.startsWith("COMMIT") ? "0A000" : "40003", ending);
+
+        assertRows("source", "1:11");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the TRUNCATE commits before the key arrives", withExceptions = AssertionError.class)
+    void retriedScriptOfSeparateMessagesKeepsItsRebuiltTable() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("TRUNCATE report;" + REBUILD);
+            client.execute(COPY + "DELETE FROM source");
+        }
+        assertRows("report", "1:10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the constant does not show its source", withExceptions = AssertionError.class)
+    void retryDoesNotAdvanceAWatermarkThatTheClientHasQueried() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            String maxId = client.queryValue("SELECT max(id) FROM source");
+            client.execute("BEGIN;" + COPY + "INSERT INTO report VALUES (1, " + maxId + "); COMMIT");
+            second.execute("INSERT INTO source VALUES (2, 20)");
+        }
+        assertRows("report", "1:1");
+    }
+
+    private void assertRefusedWithoutChange(String message) throws SQLException {
+        List<List<String>> expectedRows = second.queryRows(ALL_ROWS);
+        client.assertFails("0A000", message);
+        assertThat(second.queryRows(ALL_ROWS)).isEqualTo(expectedRows);
+    }
+}
