@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aggregations with wide groups or large results succeed on nodes with small heaps. */
 class AggregateHeapTest {
-    private static final int COLUMN_COUNT = 200;
+    private static final int COLUMN_COUNT = 800;
 
     private final TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1)
             .addJvmOption(Role.WORKER, "-Xmx700m")
@@ -48,10 +48,9 @@ class AggregateHeapTest {
 
     @Test
     void buildsLargeJsonObject() throws SQLException {
-        assertThat(
-                        cluster.queryRows(
-                                "SELECT length(jsonb_object_agg(md5(n::text), 12345)::text) FROM generate_series(1, 1100000) n"))
-                .containsExactly(List.of(Integer.toString(43 * 1_100_000)));
+        assertThat(cluster.queryRows("""
+                        SELECT length(jsonb_object_agg(n::text, ('[' || repeat('{},', 99) || '{}]')::jsonb)::text)
+                        FROM generate_series(100000, 219999) n""")).containsExactly(List.of(Integer.toString(412 * 120_000)));
     }
 
     @Test
