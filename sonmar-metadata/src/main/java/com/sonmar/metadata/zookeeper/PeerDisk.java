@@ -114,7 +114,7 @@ record PeerDisk(Path directory) {
 
     /** Replaces the database with a copy, unless that is damaged or has another history than {@code expected}. */
     void replaceDatabase(DatabaseSource source, PeerStatus expected) throws IOException {
-        PeerDisk copy = getTransferDisk();
+        PeerDisk copy = new PeerDisk(directory.resolve("transfer"));
         deleteDirectory(copy.directory);
         try {
             Path database = Files.createDirectories(copy.getDatabaseDirectory());
@@ -129,6 +129,8 @@ record PeerDisk(Path directory) {
                 forceFile(file);
             }
             forceFile(database);
+            Files.move(copy.directory, getVerifiedCopy().directory, StandardCopyOption.ATOMIC_MOVE);
+            forceFile(directory);
             discardDatabase();
         } finally {
             completeReplacement();
@@ -138,15 +140,16 @@ record PeerDisk(Path directory) {
 
     /** Installs the verified copy once the database is discarded, also after a crash between the two renames. */
     private void completeReplacement() throws IOException {
-        Path copy = getTransferDisk().getDatabaseDirectory();
+        Path copy = getVerifiedCopy().getDatabaseDirectory();
         if (Files.notExists(getDatabaseDirectory()) && Files.exists(copy)) {
             Files.move(copy, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
             forceFile(directory);
         }
+        deleteDirectory(getVerifiedCopy().directory);
     }
 
-    private PeerDisk getTransferDisk() {
-        return new PeerDisk(directory.resolve("transfer"));
+    private PeerDisk getVerifiedCopy() {
+        return new PeerDisk(directory.resolve("verified-transfer"));
     }
 
     /** Fsyncs a file or directory. */

@@ -19,9 +19,21 @@ class DatabaseReplacementTest {
         PeerStatus expected = source.recoverStatus();
         Path target = Files.createDirectory(directory.resolve("target"));
         Files.createDirectory(target.resolve("damaged"));
-        Files.move(source.directory(), target.resolve("transfer"));
+        Files.move(source.directory(), target.resolve("verified-transfer"));
 
         assertThat(expected.zxid()).isPositive();
         assertThat(new PeerDisk(target).recoverStatus()).isEqualTo(expected);
+    }
+
+    @Test
+    void repairDoesNotInstallAnInterruptedDownload(@TempDir Path directory) throws Exception {
+        PeerDisk disk = new PeerDisk(directory);
+        PeerStatus emptyStatus = disk.recoverStatus();
+        Path download = Files.createDirectories(new PeerDisk(directory.resolve("transfer")).getDatabaseDirectory());
+        Files.writeString(download.resolve("currentEpoch"), "7");
+
+        disk.discardDatabase();
+
+        assertThat(disk.recoverStatus()).isEqualTo(emptyStatus);
     }
 }
