@@ -2,6 +2,7 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.settings.Settings;
 import java.time.Duration;
 import java.util.concurrent.locks.Condition;
@@ -94,7 +95,7 @@ final class WriteMemoryPool {
             lock.lock();
             try {
                 if (!tryReserve(bytes)) {
-                    waitRunner.accept(() -> waitForMemory(bytes));
+                    waitRunner.accept(() -> HeapLimiter.runBlockedWrite(() -> waitForMemory(bytes)));
                 }
             } finally {
                 lock.unlock();

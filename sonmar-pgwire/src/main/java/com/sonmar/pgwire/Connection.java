@@ -11,8 +11,9 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -259,10 +260,14 @@ final class Connection implements Client {
         try {
             cancellation.startOperation(session.getStatementTimeout());
             throwIfTerminated();
-            IntConsumer largeBodyListener =
-                    type == 'B' ? length -> handler.admitLargeBind(length, reader.peekByte() == 0) : _ -> {};
-            try (var memory =
-                    reader.reserveBodyMemory(maxMessageBytes, session.blocksOtherWrites(), largeBodyListener)) {
+            BiConsumer<Integer, BooleanSupplier> largeBodyListener = type == 'B'
+                    ? (length, isRead) -> handler.admitLargeBind(length, reader.peekByte() == 0, isRead)
+                    : (_, _) -> {};
+            try (var memory = reader.reserveBodyMemory(
+                    maxMessageBytes,
+                    session.blocksOtherWrites(),
+                    prefix -> ReadDetector.isReadMessage(type, prefix, statements),
+                    largeBodyListener)) {
                 messageMemory = memory;
                 dispatchMessage(type, handler);
             }

@@ -2,6 +2,7 @@ package com.sonmar.pgwire;
 
 import com.sonmar.common.memory.HeapLimiter;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Bounds the heap of the large messages and HTTP queries that a process reads or serves at once. */
 public final class MessageMemory {
@@ -20,13 +21,13 @@ public final class MessageMemory {
     }
 
     /** Waits until a message of {@code byteCount} may be read. */
-    public static HeapLimiter.Reservation reserveForMessage(long byteCount) {
-        return reserveForMessage(byteCount, false);
+    public static HeapLimiter.Reservation reserveForMessage(long byteCount, BooleanSupplier isRead) {
+        return reserveForMessage(byteCount, false, isRead);
     }
 
-    static HeapLimiter.Reservation reserveForMessage(long byteCount, boolean mayOvercommit) {
+    static HeapLimiter.Reservation reserveForMessage(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
         return byteCount <= MAX_UNRESERVED_BYTES
                 ? () -> {}
-                : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount, mayOvercommit);
+                : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount, mayOvercommit, isRead);
     }
 }

@@ -6,7 +6,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Splits the client's byte stream into messages. A body that the caller does not read is skipped. A failed socket or
@@ -14,6 +16,7 @@ import java.util.function.IntConsumer;
  */
 final class MessageReader {
     private static final int BUFFER_BYTES = 16 * 1024;
+    private static final int MIN_PREFIX_BYTES = 1024;
 
     private final InputStream input;
     private final ConnectionCanceler cancellation;
@@ -52,17 +55,37 @@ final class MessageReader {
 
     /**
      * Waits until the heap has room for the body, unless {@link #readBody} will refuse it for exceeding {@code maxBytes}.
-     * Before that, {@code largeBodyListener} gets the length of a large body, and may wait too.
+     * Before that, {@code largeBodyListener} gets the length of a large body and whether it is a read, and may wait too.
+     *
+     * @param readCheck tells from the first bytes of a large body whether it is a read
      */
-    HeapLimiter.Reservation reserveBodyMemory(int maxBytes, boolean mayOvercommit, IntConsumer largeBodyListener) {
+    HeapLimiter.Reservation reserveBodyMemory(
+            int maxBytes,
+            boolean mayOvercommit,
+            Predicate<byte[]> readCheck,
+            BiConsumer<Integer, BooleanSupplier> largeBodyListener) {
         if (remainingBodyBytes > MessageMemory.MAX_UNRESERVED_BYTES) {
             // The session must not wait while it holds memory for earlier messages.
             beforeSocketRead.run();
             if (remainingBodyBytes <= maxBytes) {
-                largeBodyListener.accept(remainingBodyBytes);
+                byte[] prefix = peekLargeBody();
+                BooleanSupplier isRead = () -> readCheck.test(prefix);
+                largeBodyListener.accept(remainingBodyBytes, isRead);
+                return MessageMemory.reserveForMessage(remainingBodyBytes, mayOvercommit, isRead);
             }
         }
-        return MessageMemory.reserveForMessage(remainingBodyBytes > maxBytes ? 0 : remainingBodyBytes, mayOvercommit);
+        return () -> {};
+    }
+
+    /** Returns at least {@link #MIN_PREFIX_BYTES} of a body that exceeds the buffer, without consuming them. */
+    private byte[] peekLargeBody() {
+        System.arraycopy(buffer, position, buffer, 0, limit - position);
+        limit -= position;
+        position = 0;
+        while (limit < MIN_PREFIX_BYTES) {
+            appendToBuffer();
+        }
+        return Arrays.copyOf(buffer, limit);
     }
 
     /** Reads the whole body. Memory grows with the bytes received, not with the declared length. */
@@ -120,21 +143,26 @@ final class MessageReader {
     /** Returns the number of buffered bytes, after blocking until there is one. */
     private int fillBuffer() {
         if (position == limit) {
-            beforeSocketRead.run();
-            cancellation.enterSocketCall();
-            try {
-                int count = input.read(buffer);
-                if (count < 0) {
-                    throw new EOFException("the client closed the connection");
-                }
-                position = 0;
-                limit = count;
-            } catch (IOException e) {
-                throw new ConnectionLostException(e);
-            } finally {
-                cancellation.exitSocketCall();
-            }
+            position = 0;
+            limit = 0;
+            appendToBuffer();
         }
         return limit - position;
+    }
+
+    private void appendToBuffer() {
+        beforeSocketRead.run();
+        cancellation.enterSocketCall();
+        try {
+            int count = input.read(buffer, limit, buffer.length - limit);
+            if (count < 0) {
+                throw new EOFException("the client closed the connection");
+            }
+            limit += count;
+        } catch (IOException e) {
+            throw new ConnectionLostException(e);
+        } finally {
+            cancellation.exitSocketCall();
+        }
     }
 }

@@ -7,6 +7,7 @@ import com.sonmar.common.type.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The heap of one portal's parameters and text, from its Bind message until its last row. */
@@ -63,9 +64,9 @@ public final class PortalMemory implements AutoCloseable {
     }
 
     /** Waits for room for a Bind message that has not been read. Call it at most once, and before {@link #reserveTotal}. */
-    void waitForBytes(long byteCount, boolean mayOvercommit) {
+    void waitForBytes(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
         queuedBytes = HEAP_BYTES_PER_BYTE * byteCount;
-        queuedReservation = QUEUED_LIMITER.reserveBytes(queuedBytes, mayOvercommit);
+        queuedReservation = QUEUED_LIMITER.reserveBytes(queuedBytes, mayOvercommit, isRead);
     }
 
     /** Grows to {@code byteCount} without waiting, or throws SQLSTATE 53200. Call it at most once. */

@@ -56,6 +56,11 @@ public final class PreparedStatements {
         statements.put(name, statement);
     }
 
+    @Nullable
+    String findSql(String name) {
+        return statements.get(name) instanceof Prepared prepared ? prepared.sql() : null;
+    }
+
     /** Returns the statement for a Bind message. */
     Prepared bindStatement(String name) {
         isUnnamedBound |= name.isEmpty();

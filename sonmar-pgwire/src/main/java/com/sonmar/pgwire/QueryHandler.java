@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,12 +113,12 @@ final class QueryHandler implements AutoCloseable {
     }
 
     /** Waits until the parameters of a Bind message of {@code byteCount} fit, unless others may be waiting for this session. */
-    void admitLargeBind(int byteCount, boolean isUnnamedPortal) {
+    void admitLargeBind(int byteCount, boolean isUnnamedPortal, BooleanSupplier isRead) {
         if (isUnnamedPortal) {
             closePortal("");
         }
         if (portals.values().stream().noneMatch(Portal::hasQueuedReservation)) {
-            bindMemory.waitForBytes(byteCount, session.blocksOtherWrites());
+            bindMemory.waitForBytes(byteCount, session.blocksOtherWrites(), isRead);
         }
     }
 

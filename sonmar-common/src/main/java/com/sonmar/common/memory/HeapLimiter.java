@@ -9,11 +9,16 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits work by the heap that it is estimated to take. A request overtakes the oldest waiting one only within the capacity
  * which that one does not need, so neither starves the other. Thread-safe.
+ *
+ * <p>A write keeps its reservations while it waits for another transaction, whose client may be waiting for a read. During such a wait,
+ * reads are also admitted to a reserve beyond the capacity.
  */
 public final class HeapLimiter {
     /** Smaller requests are not counted. */
@@ -21,6 +26,15 @@ public final class HeapLimiter {
 
     /** No reservation takes more of the capacity, so that smaller ones proceed beside the largest. */
     private static final double MAX_RESERVATION_FRACTION = 0.75;
+
+    /** Of the capacity. A larger read takes the reserve alone. */
+    private static final double READ_RESERVE_FRACTION = 0.5;
+
+    /** How often a waiting read checks {@link #BLOCKED_WRITE_COUNT}. */
+    private static final Duration READ_POLL_INTERVAL = Duration.ofMillis(50);
+
+    /** Of the process, since the holders of one limiter wait for those of another. */
+    private static final AtomicInteger BLOCKED_WRITE_COUNT = new AtomicInteger();
 
     private final String purpose;
     private final long capacityBytes;
@@ -33,12 +47,23 @@ public final class HeapLimiter {
     private long requestCount;
     private long usedBytes;
     private long suspendedBytes;
+    private long readReserveBytes;
 
     /** @param purpose names the work in errors, as a plural noun */
     public HeapLimiter(String purpose, double heapFraction, Duration timeout) {
         this.purpose = purpose;
         this.timeout = timeout;
         capacityBytes = (long) (Runtime.getRuntime().maxMemory() * heapFraction);
+    }
+
+    /** Runs a write's {@code wait} for another transaction, and opens every limiter's reserve for reads meanwhile. */
+    public static void runBlockedWrite(Runnable wait) {
+        BLOCKED_WRITE_COUNT.incrementAndGet();
+        try {
+            wait.run();
+        } finally {
+            BLOCKED_WRITE_COUNT.decrementAndGet();
+        }
     }
 
     public long getCapacityBytes() {
@@ -52,12 +77,17 @@ public final class HeapLimiter {
 
     /** @param mayOvercommit whether to exceed the capacity instead of waiting, for a caller on which the holders may depend */
     public Reservation reserveBytes(long byteCount, boolean mayOvercommit) {
+        return reserveBytes(byteCount, mayOvercommit, () -> false);
+    }
+
+    /** @param isRead whether the work may use the reserve for reads; is evaluated only before a wait */
+    public Reservation reserveBytes(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
         if (byteCount < MIN_RESERVATION_BYTES) {
             return () -> {};
         }
         Request request = submitRequest(byteCount, mayOvercommit);
         try {
-            if (request.admission.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            if (request.waitForAdmission(isRead)) {
                 return request;
             }
         } catch (InterruptedException e) {
@@ -122,6 +152,26 @@ public final class HeapLimiter {
                 freeBytes = Math.min(freeBytes, capacityBytes - byteCount - newerBytes);
             }
         }
+        admitReads();
+    }
+
+    private synchronized void admitReads() {
+        if (BLOCKED_WRITE_COUNT.get() == 0) {
+            return;
+        }
+        for (Iterator<Request> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Request waiter = iterator.next();
+            if (waiter.isRead) {
+                long totalBytes = readReserveBytes + clampBytes(waiter.requestedBytes);
+                if (readReserveBytes > 0 && totalBytes > READ_RESERVE_FRACTION * capacityBytes) {
+                    return;
+                }
+                iterator.remove();
+                readReserveBytes = totalBytes;
+                waiter.usesReadReserve = true;
+                waiter.grantBytes();
+            }
+        }
     }
 
     /** Is closed exactly once. */
@@ -142,10 +192,25 @@ public final class HeapLimiter {
         private final CountDownLatch admission = new CountDownLatch(1);
         private long heldBytes;
         private long retainedBytes;
+        private volatile boolean isRead;
+        private boolean usesReadReserve;
 
         Request(long sequence, long requestedBytes) {
             this.sequence = sequence;
             this.requestedBytes = requestedBytes;
+        }
+
+        /** Returns false after the timeout. */
+        boolean waitForAdmission(BooleanSupplier readCheck) throws InterruptedException {
+            isRead = admission.getCount() > 0 && readCheck.getAsBoolean();
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            while (!admission.await((isRead ? READ_POLL_INTERVAL : timeout).toNanos(), TimeUnit.NANOSECONDS)) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    return false;
+                }
+                admitReads();
+            }
+            return true;
         }
 
         void grantBytes() {
@@ -171,6 +236,7 @@ public final class HeapLimiter {
                 waiters.remove(this);
                 overtakers.remove(this);
                 usedBytes -= heldBytes;
+                readReserveBytes -= usesReadReserve ? heldBytes : 0;
                 suspendedBytes -= retainedBytes;
                 heldBytes = 0;
                 retainedBytes = 0;

@@ -16,6 +16,7 @@ import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.pgwire.MessageMemory;
+import com.sonmar.pgwire.ReadDetector;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.StallWatchdog;
 import com.sonmar.pgwire.StatementResult;
@@ -44,7 +45,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         long maxBodyBytes = prefix.length <= MessageMemory.MAX_UNRESERVED_BYTES
                 ? prefix.length
                 : Math.min(limits.maxRequestBytes(), length == null ? Long.MAX_VALUE : Long.parseLong(length));
-        try (var _ = MessageMemory.reserveForMessage(maxBodyBytes)) {
+        try (var _ = MessageMemory.reserveForMessage(maxBodyBytes, () -> ReadDetector.isReadJson(prefix))) {
             JsonNode request = readRequest(prefix, exchange.getRequestBody());
             return runRequest(user, exchange, request, new ResultBuffer(resultBudget));
         }

@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.Value;
+import com.sonmar.pgwire.ReadDetector;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -60,7 +61,8 @@ final class StatementMemory {
                 .count();
         reservation = LIMITER.reserveBytes(
                 (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes,
-                mayOvercommit.getAsBoolean());
+                mayOvercommit.getAsBoolean(),
+                () -> ReadDetector.isRead(sql));
         reservedSql = sql;
     }
 

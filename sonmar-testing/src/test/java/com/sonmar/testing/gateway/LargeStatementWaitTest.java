@@ -6,12 +6,16 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +76,57 @@ class LargeStatementWaitTest {
 
             assertThat(other.readUntil('D')).asString(StandardCharsets.UTF_8).endsWith("7200000");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readProceedsWhileWritesWaitForAnIdleTransaction(boolean usesParameter)
+            throws IOException, SQLException, InterruptedException {
+        String table = "notes_" + usesParameter;
+        cluster.execute("CREATE TABLE " + table + " (body text)");
+        String insert = "INSERT INTO " + table + " VALUES ($1)";
+        try (WireClient idle = connectClient();
+                WireClient reader = connectClient();
+                HttpClient httpClient = HttpClient.newHttpClient()) {
+            idle.sendBytes(WireClient.createMessage('Q', "BEGIN"));
+            idle.readUntil('Z');
+            sendStatement(idle, insert, usesParameter);
+            assertThat(idle.readUntil('Z')).containsExactly('T');
+            // One write waits for ingest.memory, and the other is queued ahead of the reads.
+            List<FutureTask<byte[]>> writes =
+                    List.of(startStatement(insert, usesParameter), startStatement(insert, usesParameter));
+            Futures.sleep(Duration.ofSeconds(2));
+
+            sendStatement(reader, "SELECT length($1::text)", usesParameter);
+            assertThat(reader.readUntil('D')).asString(StandardCharsets.UTF_8).endsWith("7200000");
+            HttpRequest request = HttpRequest.newBuilder(cluster.getProcesses()
+                            .getNode(TestCluster.FIRST_GATEWAY)
+                            .getHttpUri("/v1/query"))
+                    .POST(HttpRequest.BodyPublishers.ofString(
+                            "{\"sql\": \"SELECT length('" + "~".repeat(500_000) + "')\"}"))
+                    .build();
+            assertThat(httpClient
+                            .send(request, HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("[[500000]]");
+
+            idle.sendBytes(WireClient.createMessage('Q', "COMMIT"));
+            idle.readUntil('Z');
+            writes.forEach(Futures::getResult);
+        }
+
+        assertThat(cluster.queryRows("SELECT count(*) FROM " + table)).containsExactly(List.of("3"));
+    }
+
+    private static FutureTask<byte[]> startStatement(String sql, boolean usesParameter) {
+        FutureTask<byte[]> task = new FutureTask<>(() -> {
+            try (WireClient client = connectClient()) {
+                sendStatement(client, sql, usesParameter);
+                return client.readUntil('Z');
+            }
+        });
+        Thread.startVirtualThread(task);
+        return task;
     }
 
     private static WireClient connectClient() throws IOException {

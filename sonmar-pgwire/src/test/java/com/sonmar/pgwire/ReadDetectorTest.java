@@ -1,0 +1,40 @@
+package com.sonmar.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadDetectorTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "select last_update, \"delete\" from t where action in ('insert', 'update",
+                "/* create */ -- don't delete\nWITH ids AS (VALUES (1), (",
+                "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t FOR UPDATE",
+                "COPY (SELECT 1) TO STDOUT"
+            })
+    void detectsReads(String sql) {
+        assertThat(ReadDetector.isRead(sql)).isTrue();
+        assertThat(ReadDetector.isReadJson(toJsonPrefix(sql))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "insert into t values (1), (",
+                "WITH s AS (SELECT 'it''s')\nUPDATE t SET a = 1",
+                "SELECT 1; -- don't select\nDELETE FROM t",
+                "CREATE TABLE t AS SELECT 1",
+                "/* select"
+            })
+    void rejectsWritesAndUnknownStatements(String sql) {
+        assertThat(ReadDetector.isRead(sql)).isFalse();
+        assertThat(ReadDetector.isReadJson(toJsonPrefix(sql))).isFalse();
+    }
+
+    private static byte[] toJsonPrefix(String sql) {
+        return ("{\"sql\": \"" + sql.replace("\"", "\\\"").replace("\n", "\\n")).getBytes(StandardCharsets.UTF_8);
+    }
+}
