@@ -372,12 +372,12 @@ final class BufferedTransaction implements WriteTransaction {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
         waitForWindow(pending);
-        pending.forEach(write -> context.checkNoValueLost(context.cuts().getCatalog(), write.getParts()));
         rowsByTableId.forEach((tableId, rows) -> {
             rows.setDeferredKeys(List.copyOf(deferredKeys.row(tableId).values()));
             rows.getDeferredKeys().forEach(DeferredKey::checkNotStored);
         });
         pending.forEach(BufferedWrite::registerKey);
+        pending.forEach(write -> context.checkNoValueLost(context.cuts().getCatalog(), write.getParts(), outcome));
         List<BufferedWrite> merged = ConditionalRun.mergeWrites(pending);
         if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || CommitCheck.countEntries(merged) > 1)) {
             CommitCheck.checkWrites(merged, countChange);

@@ -98,7 +98,7 @@ final class PartAppender {
         this.outcome = outcome;
         if (readVersion == null) {
             Catalog catalog = context.getCatalog(table, isConditional);
-            context.checkNoValueLost(catalog, parts);
+            context.checkNoValueLost(catalog, parts, outcome);
             catalogVersion = catalog.getVersion();
         } else {
             // The lock's barrier makes the leaders refuse version 0, and the refresh then waits for the lock.
@@ -200,7 +200,7 @@ final class PartAppender {
             hasArchiveChanged = true;
             return;
         }
-        context.checkNoValueLost(catalog, parts);
+        context.checkNoValueLost(catalog, parts, outcome);
         catalogVersion = catalog.getVersion();
         if (catalogVersion == staleVersion) {
             // The leader has accepted a barrier that is not committed yet.

@@ -440,7 +440,7 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                     "idempotency key \"%s\" was already used for a different write to this table",
                     request.getClientKey());
         }
-        outcome.markPossiblyWritten();
+        outcome.markRetry();
         try {
             return evaluateRetry(earlier);
         } catch (SonmarException e) {

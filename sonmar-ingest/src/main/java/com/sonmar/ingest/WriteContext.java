@@ -71,22 +71,21 @@ record WriteContext(
     }
 
     /**
-     * Throws 40001 if {@code parts}, which are of one write, have a value for a column that was copied and then dropped. The write
-     * can count as earlier than any other DROP COLUMN.
+     * Throws if {@code parts}, which are of one write, have a value for a column that was copied and then dropped. The write
+     * can count as earlier than any other DROP COLUMN. A retry must complete its write, so for it a query is no copy.
      */
-    void checkNoValueLost(Catalog catalog, List<Part> parts) {
+    void checkNoValueLost(Catalog catalog, List<Part> parts, WriteOutcome outcome) {
         if (parts.isEmpty()) {
             return;
         }
         TableDefinition table = parts.getFirst().table();
-        for (Column column : new WriteLocks(lockWaiter.store()).listCopiedColumns(table, catalog, List.of())) {
+        for (Column column : new WriteLocks(lockWaiter.store())
+                .listCopiedColumns(table, catalog, lock -> outcome.isRetry() && lock.hasNoWrites())) {
             for (Part part : parts) {
                 Vector values =
                         part.getChanges().rows().columns().get(table.columns().indexOf(column));
                 if (!IntStream.range(0, values.size()).allMatch(values::isNull)) {
-                    throw SqlState.SERIALIZATION_FAILURE.toException(
-                            "column \"%s\" of relation \"%s\" was dropped before the write was applied",
-                            column.name(), table.name());
+                    throw outcome.createLostValueError(column.name(), table.name());
                 }
             }
         }

@@ -4,11 +4,16 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks whether a transaction may have written anything, which decides the SQLSTATE of its errors. */
 public final class WriteOutcome {
     private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
     private boolean possiblyWritten;
+    private boolean isRetry;
+
+    /** An error that every retry would repeat, and which must therefore not become 40003. */
+    private @Nullable SonmarException permanentError;
 
     /** Returns the error for a failure after a part of the request may have been written. */
     public static SonmarException toUnknownOutcome(SonmarException error) {
@@ -33,6 +38,16 @@ public final class WriteOutcome {
         possiblyWritten = true;
     }
 
+    /** Records that an earlier attempt has registered a write's key, and may have written. */
+    void markRetry() {
+        isRetry = true;
+        markPossiblyWritten();
+    }
+
+    boolean isRetry() {
+        return isRetry;
+    }
+
     boolean isPossiblyWritten() {
         return possiblyWritten;
     }
@@ -45,10 +60,22 @@ public final class WriteOutcome {
                 clientKey);
     }
 
+    /** Returns the error for a value of a column that was copied and dropped. */
+    SonmarException createLostValueError(String columnName, String tableName) {
+        String message = "column \"%s\" of relation \"%s\" was dropped before the write was applied"
+                .formatted(columnName, tableName);
+        if (!isRetry || !rowCountsByTableId.isEmpty()) {
+            return SqlState.SERIALIZATION_FAILURE.toException("%s", message);
+        }
+        permanentError = SqlState.FEATURE_NOT_SUPPORTED.toException(
+                "%s, so no retry can complete it; load the missing rows with a new key", message);
+        return permanentError;
+    }
+
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);
-        return possiblyWritten ? toUnknownOutcome(error) : error;
+        return possiblyWritten && !error.equals(permanentError) ? toUnknownOutcome(error) : error;
     }
 
     /** An earlier attempt with a key may have written. Invalid data (class 2x) and a refusal (0A000) would fail every retry alike. */

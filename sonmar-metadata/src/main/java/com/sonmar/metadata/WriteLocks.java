@@ -9,16 +9,23 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Changes the {@link WriteLock}s of the catalog. A change takes effect with its barrier. */
 public record WriteLocks(CatalogStore store) {
     /** Returns the new catalog, whose last versions are the IDs of the locks of {@code tableIds}. */
     public Catalog addLocks(Collection<Long> tableIds) {
+        return addLocks(tableIds, false);
+    }
+
+    /** See {@link WriteLock#hasNoWrites}. */
+    public Catalog addLocks(Collection<Long> tableIds, boolean hasNoWrites) {
         return store.editCatalog(latest -> {
             List<CatalogEdit> edits = new ArrayList<>();
             for (long tableId : tableIds) {
-                edits.add(CatalogEdit.forObject(new WriteLock(latest.getVersion() + 1 + edits.size(), tableId)));
+                edits.add(CatalogEdit.forObject(
+                        new WriteLock(latest.getVersion() + 1 + edits.size(), tableId, hasNoWrites)));
             }
             return edits;
         });
@@ -28,16 +35,16 @@ public record WriteLocks(CatalogStore store) {
      * Returns the columns of {@code table} that were dropped up to {@code catalog} under a lock, and thus by a transaction that had read
      * them. A later value of such a column would be missing from its copy. A drop whose version has expired counts too.
      *
-     * @param ownLocks the caller's locks, which do not count
+     * @param isIgnored accepts the locks that do not count
      */
-    public List<Column> listCopiedColumns(TableDefinition table, Catalog catalog, List<WriteLock> ownLocks) {
+    public List<Column> listCopiedColumns(TableDefinition table, Catalog catalog, Predicate<WriteLock> isIgnored) {
         return listDroppedColumns(table, catalog).stream()
-                .filter(column -> isDroppedUnderLock(table, column, catalog.getVersion(), ownLocks))
+                .filter(column -> isDroppedUnderLock(table, column, catalog.getVersion(), isIgnored))
                 .toList();
     }
 
     private boolean isDroppedUnderLock(
-            TableDefinition table, Column column, long latestVersion, List<WriteLock> ownLocks) {
+            TableDefinition table, Column column, long latestVersion, Predicate<WriteLock> isIgnored) {
         // A binary search for the last version before the drop. A table's ID is the version that created it.
         long low = table.id();
         long high = latestVersion;
@@ -51,7 +58,7 @@ public record WriteLocks(CatalogStore store) {
                     continue;
                 }
                 isLocked = catalog.getWriteLocks().stream()
-                        .anyMatch(lock -> lock.tableId() == table.id() && !ownLocks.contains(lock));
+                        .anyMatch(lock -> lock.tableId() == table.id() && !isIgnored.test(lock));
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                     throw e;

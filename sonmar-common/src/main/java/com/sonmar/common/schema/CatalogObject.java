@@ -129,6 +129,10 @@ public sealed interface CatalogObject {
         }
     }
 
-    /** Delays the writes to a table while a commit checks that it may drop or truncate it. */
-    record WriteLock(long id, long tableId) implements CatalogObject {}
+    /**
+     * Delays the writes to a table while a commit checks that it may drop or truncate it.
+     *
+     * @param hasNoWrites whether the holder's transaction has no write, and thus has stored no copy of the table
+     */
+    record WriteLock(long id, long tableId, boolean hasNoWrites) implements CatalogObject {}
 }

@@ -43,6 +43,12 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     public final class HeldLocks implements AutoCloseable {
         private final List<WriteLock> locks = new ArrayList<>();
         private final Map<Long, Long> contentIdsByTableId = new HashMap<>();
+        private final boolean hasNoWrites;
+
+        /** See {@link WriteLock#hasNoWrites}. */
+        public HeldLocks(boolean hasNoWrites) {
+            this.hasNoWrites = hasNoWrites;
+        }
 
         /** Returns the edits that remove the locks of the tables that {@code isReleased} accepts. Throws 40001 if a table may have changed since it was checked. */
         List<CatalogEdit> createRemovals(Catalog latest, LongPredicate isReleased) {
@@ -93,7 +99,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
         }
         // A commit that is bound to fail need not delay any writer.
         List<Long> checkedPositions = checkTables(readsByTableId, List.of(), ownRowCounts, held);
-        Catalog locked = new WriteLocks(store).addLocks(readsByTableId.keySet());
+        Catalog locked = new WriteLocks(store).addLocks(readsByTableId.keySet(), held.hasNoWrites);
         locked.getWriteLocks().stream()
                 .filter(lock -> lock.id() > locked.getVersion() - readsByTableId.size())
                 .forEach(held.locks::add);
@@ -110,7 +116,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     /** Like {@link #lockUnchangedTables}, without a lock. */
     public void checkUnchangedTables(Map<Long, TableRead> readsByTableId, LongUnaryOperator ownRowCounts) {
         if (!readsByTableId.isEmpty()) {
-            checkTables(readsByTableId, List.of(), ownRowCounts, new HeldLocks());
+            checkTables(readsByTableId, List.of(), ownRowCounts, new HeldLocks(false));
         }
     }
 

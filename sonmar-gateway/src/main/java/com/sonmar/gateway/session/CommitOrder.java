@@ -78,7 +78,7 @@ final class CommitOrder {
         if (needsSameTables) {
             schemaChanges.checkChanges();
         }
-        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
+        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(!reads.hasWrites())) {
             guard.lockUnchangedTables(reads.findReads(this::isEmptied), reads::getAppendedRowCount, locks);
             commitSteps(stepCount, needsSameTables, reads::getAppendedRowCount, locks);
         }
@@ -94,7 +94,7 @@ final class CommitOrder {
         schemaChanges.checkChanges();
         writes.skipAppliedWrites(this::losesRows);
         guard.checkUnchangedTables(reads.findReads(this::losesRows), ownRowCounts);
-        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
+        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(false)) {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
                 int requiredEnd = findRequiredEnd(committedStepCount, readTableIds);

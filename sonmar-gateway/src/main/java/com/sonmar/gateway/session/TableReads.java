@@ -127,6 +127,10 @@ final class TableReads {
         return appendedRowCounts.getOrDefault(tableId, 0L);
     }
 
+    boolean hasWrites() {
+        return !appendedRowCounts.isEmpty();
+    }
+
     boolean hasAppendedRows() {
         return appendedRowCounts.values().stream().anyMatch(rowCount -> rowCount > 0);
     }

@@ -194,6 +194,23 @@ class DestructiveCommitTest extends TwoSessionFixture {
         assertRows("target", "");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {SECOND_INSERT, "INSERT INTO source SELECT 2, 20 + count(*) FROM target"})
+    void retryCompletesALoadAfterAQueriedColumnIsDropped(String load) throws SQLException {
+        interruptBeforeAppend(SET_KEY + load);
+        second.execute("BEGIN; SELECT count(n) FROM source; ALTER TABLE source DROP n; COMMIT");
+        first.execute(SET_KEY + load);
+        assertRows("source", "2");
+    }
+
+    @Test
+    void retryStoresNoValueForAColumnThatWasCopiedAndDropped() throws SQLException {
+        interruptBeforeAppend(SET_KEY + SECOND_INSERT);
+        second.execute(MIGRATION);
+        first.assertFails("0A000", SET_KEY + SECOND_INSERT);
+        assertRows("source", "");
+    }
+
     @Test
     void writeSucceedsWithoutAValueForTheCopiedColumn() throws SQLException {
         second.execute("BEGIN; INSERT INTO source (id) VALUES (2)");

@@ -196,8 +196,8 @@ final class ImportWriter {
     }
 
     private void checkNoColumnCopied(Catalog catalog) {
-        List<Column> copiedColumns =
-                new WriteLocks(metadata.getCatalogStore()).listCopiedColumns(uncheckedTable, catalog, ownLocks);
+        List<Column> copiedColumns = new WriteLocks(metadata.getCatalogStore())
+                .listCopiedColumns(uncheckedTable, catalog, ownLocks::contains);
         if (!copiedColumns.isEmpty()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "column \"%s\" of table \"%s\" was dropped during the import; run the import again",
