@@ -11,3 +11,4 @@
 - **Cost:** `SET n = (SELECT max(n) FROM t) + 1` and `WHERE id = (SELECT min(id) FROM t WHERE ...)` no longer see the concurrent change, as in PostgreSQL. Five cases of `WriteReevaluationTest` now expect PostgreSQL's rows.
   Two had expected different maximums in the rows of one statement, and three the serial result of a single-row statement.
 - **Test:** `ReevaluatedScanTest`, of whose 53 cases 31 failed. The expected shared results were compared with PostgreSQL 15 under the same conflict.
+- **Later:** [The rule holds for all scans or none](bug-replayed-transfer-debits-more-than-it-credits.md), and [a window no longer combines two versions](bug-replayed-window-input-cancels-concurrent-change.md).

@@ -1,6 +1,8 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
@@ -21,6 +23,7 @@ final class PlanEqualities {
     private static final List<DataType> UNCONSTRAINED_TYPES =
             List.of(DataType.TEXT, DataType.VARCHAR, DataType.NUMERIC);
 
+    private final List<DataType> keyTypes;
     private final EvaluationContext context;
     private final Map<Expression, Term> termsByOuterReference = new HashMap<>();
     private int variableCount;
@@ -49,12 +52,13 @@ final class PlanEqualities {
         }
     }
 
-    private PlanEqualities(EvaluationContext context) {
+    private PlanEqualities(TableDefinition table, EvaluationContext context) {
+        keyTypes = table.primaryKey().stream().map(table::getColumnType).toList();
         this.context = context;
     }
 
-    static Relation analyzePlan(PlanNode plan, EvaluationContext context) {
-        return new PlanEqualities(context).analyzeNode(plan);
+    static Relation analyzePlan(PlanNode plan, TableDefinition table, EvaluationContext context) {
+        return new PlanEqualities(table, context).analyzeNode(plan);
     }
 
     private Relation analyzeNode(PlanNode node) {
@@ -187,7 +191,7 @@ final class PlanEqualities {
             case Expression.Parameter parameter ->
                 termsByOuterReference.computeIfAbsent(parameter, _ -> createVariable());
             case Expression.Constant(Value value) -> new Constant(new Value(widenType(value.type()), value.object()));
-            case Expression.Cast cast when preservesValue(cast) -> toTerm(cast.operand(), columns);
+            case Expression.Cast cast when preservesValue(cast) || preservesKey(cast) -> toTerm(cast.operand(), columns);
             default -> createVariable();
         };
     }
@@ -197,10 +201,15 @@ final class PlanEqualities {
         DataType source = widenType(cast.operand().type());
         DataType target = cast.type();
         if (source.equals(DataType.BIGINT)) {
-            return widenType(target).equals(source) || target.equals(DataType.NUMERIC);
+            return widenType(target).equals(source) || (target.kind() == TypeKind.NUMERIC && target.scale() >= 0);
         }
         return target.equals(cast.operand().type())
                 || (widenType(target).kind() == source.kind() && UNCONSTRAINED_TYPES.contains(target));
+    }
+
+    /** A coercion to a key column's type maps an operand that equals a key to that key. An explicit cast can merge keys. */
+    private boolean preservesKey(Expression.Cast cast) {
+        return cast.context() != Expression.CastContext.EXPLICIT && keyTypes.contains(cast.type());
     }
 
     private static DataType widenType(DataType type) {

@@ -80,6 +80,11 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         return applyNode(plan, gatherScanColumns(scan, rows), context);
     }
 
+    /** Returns the plan with {@code rows} in place of the scan. */
+    PlanNode replaceScan(List<RowReference> rows) {
+        return replaceFirstLeaf(plan, createLeaf(scan, rows));
+    }
+
     /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
     PlanNode excludeKeys(Collection<RowKey> keys) {
         List<Expression> columns = Plans.getColumns(scan);

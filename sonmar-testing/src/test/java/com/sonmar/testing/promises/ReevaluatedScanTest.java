@@ -46,7 +46,6 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 "SELECT DISTINCT id, n + 1 FROM target",
-                "SELECT id, n + 1 FROM target ORDER BY random() LIMIT 3",
                 "SELECT s.id, coalesce(o.n, 0) + s.n FROM source s LEFT JOIN target o USING (id)",
                 "SELECT id, n + (SELECT max(n) FROM target o WHERE o.id = s.id) FROM source s",
                 "SELECT id, sum(n) FROM (SELECT * FROM target UNION ALL SELECT * FROM source) u GROUP BY id",
@@ -71,6 +70,10 @@ class ReevaluatedScanTest extends TwoSessionFixture {
             m FROM (SELECT min(id) k, sum(n) m FROM target) g WHERE k = id | 1:60 2:120 3:30
             k FROM (SELECT id, row_number() OVER (ORDER BY n) k FROM target) g WHERE g.id = target.id | 1:1 2:2 3:3
             k FROM (SELECT id, sum(n) OVER (ORDER BY id) k FROM target) g WHERE g.id = target.id | 1:10 2:30 3:60
+            k FROM (SELECT id, sum(n) OVER (ORDER BY id) - n k FROM target) g WHERE g.id = target.id | 1:0 2:10 3:30
+            n + k FROM (SELECT id, avg(n) OVER () - n k FROM target) g WHERE g.id = target.id | 1:120 2:120 3:20
+            n + k FROM (SELECT id, (SELECT avg(n) FROM target) - n k FROM target) g WHERE g.id = target.id | 1:120 2:120 3:20
+            n + m FROM (SELECT id k, -n m FROM target WHERE id = 2 UNION ALL SELECT 1, n FROM target WHERE id = 2) g WHERE k = id | 1:130 2:100 3:30
             n + 1 WHERE id IN (SELECT id FROM target ORDER BY n LIMIT 1) | 1:111 2:120 3:30
             """)
     void updateReadsSharedResultsAtItsCut(String assignment, String expectedRows) throws SQLException {
@@ -84,6 +87,9 @@ class ReevaluatedScanTest extends TwoSessionFixture {
             SELECT id, row_number() OVER (ORDER BY n) FROM target | 1:1 2:2 3:3
             SELECT id, (SELECT sum(n) FROM target) FROM target | 1:60 2:60 3:60
             SELECT id, 0 FROM target ORDER BY n LIMIT 1 | 1:0 2:120 3:30
+            SELECT id, n + 1 FROM target ORDER BY random() LIMIT 3 | 1:11 2:21 3:31
+            SELECT id, n + sum(n) OVER () FROM target | 1:70 2:80 3:90
+            SELECT id, -n FROM target WHERE id > 1 UNION ALL SELECT 1, sum(n) FROM target WHERE id > 1 | 1:50 2:-20 3:-30
             SELECT id + 1, n FROM target | 1:110 2:10 3:20 4:30
             VALUES ((SELECT min(n) / 10 FROM target), 0) | 1:0 2:120 3:30
             """)
@@ -115,6 +121,7 @@ class ReevaluatedScanTest extends TwoSessionFixture {
             UPSERT.formatted("SELECT id, n + 1 FROM target " + order + " LIMIT 5"),
             "UPDATE target SET n = n + 1 WHERE id IN (SELECT id FROM target " + order + " LIMIT 5)"
         }) {
+            first.execute("UPDATE target SET n = 0");
             first.execute("BEGIN; " + write);
             second.execute("UPDATE target SET n = (SELECT min(n) FROM target) + 10");
             first.execute("COMMIT");
@@ -137,6 +144,55 @@ class ReevaluatedScanTest extends TwoSessionFixture {
         second.execute("UPDATE first_copy SET n = n + 100");
         first.execute("COMMIT");
         assertRows("(SELECT part, n FROM first_copy) parts", expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE (id, n) IN (SELECT id, n FROM target ORDER BY n LIMIT 2)",
+                "WHERE id = (SELECT id FROM target WHERE n < 50 ORDER BY n LIMIT 1)",
+                "WHERE id IN (SELECT id FROM target WHERE n < 50 ORDER BY random() LIMIT 2)",
+                "FROM (SELECT id FROM target WHERE n < 50 LIMIT 2) g WHERE g.id = target.id"
+            })
+    void skipsALimitedRowThatNoLongerMatches(String selection) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20), (3, 30)");
+        first.execute("BEGIN; UPDATE target SET n = 0 " + selection);
+        second.execute(CHANGE);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "1:110 2:120 3:30");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "varchar(20), text, a",
+        "varchar(20), varchar(10), a",
+        "numeric(10), int, 1",
+        "bigint, numeric(10), 1",
+        "timestamptz, timestamp, 2020-01-01",
+        "timestamp, date, 2020-01-01"
+    })
+    void followsACoercionToTheKeyType(String keyType, String sourceType, String key) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id " + keyType + " PRIMARY KEY, n bigint)");
+        first.execute("CREATE TABLE second_copy (id " + sourceType + ")");
+        first.execute("INSERT INTO first_copy VALUES ('" + key + "', 10); INSERT INTO second_copy VALUES ('" + key + "')");
+        for (String write : new String[] {
+            "INSERT INTO first_copy SELECT s.id, o.n + 1 FROM second_copy s LEFT JOIN first_copy o ON o.id = s.id"
+                    + " ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+            "UPDATE first_copy t SET n = o.n + 1 FROM second_copy s JOIN first_copy o ON o.id = s.id WHERE t.id = s.id"
+        }) {
+            first.execute("BEGIN; " + write);
+            second.execute("UPDATE first_copy SET n = n + 100");
+            first.execute("COMMIT");
+        }
+        assertRows("(SELECT n FROM first_copy) counter", "212");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"target", "(SELECT id FROM target ORDER BY id LIMIT 9) batch"})
+    void repeatsTheRandomValuesOfACommonTableExpression(String relation) throws SQLException {
+        commitAfterChange("WITH draws AS MATERIALIZED (SELECT id, (random() * 1e12)::bigint r FROM " + relation + ")"
+                + " UPDATE target t SET n = a.r - b.r FROM draws a, draws b WHERE a.id = t.id AND b.id = t.id % 3 + 1");
+        assertRows("(SELECT count(DISTINCT n), sum(n) FROM target) total", "3:0");
     }
 
     private void commitAfterChange(String write) throws SQLException {
