@@ -38,7 +38,7 @@ public final class RandomCalls {
         });
     }
 
-    /** Passes further bigint arguments to each call in {@code expression}. It calls {@code arguments} only if there is one. */
+    /** Passes further arguments to each call in {@code expression}. It calls {@code arguments} only if there is one. */
     public static Expression bindArguments(Expression expression, Supplier<List<Expression>> arguments) {
         return Expressions.rewrite(
                 expression,
@@ -99,7 +99,7 @@ public final class RandomCalls {
     }
 
     /** Makes {@link #bindExpression} leave the calls in {@code expression} with the arguments that they have. */
-    static Expression sealCalls(Expression expression) {
+    public static Expression sealCalls(Expression expression) {
         return bindArguments(expression, () -> List.of(SEAL));
     }
 

@@ -191,7 +191,8 @@ final class PlanEqualities {
             case Expression.Parameter parameter ->
                 termsByOuterReference.computeIfAbsent(parameter, _ -> createVariable());
             case Expression.Constant(Value value) -> new Constant(new Value(widenType(value.type()), value.object()));
-            case Expression.Cast cast when preservesValue(cast) || preservesKey(cast) -> toTerm(cast.operand(), columns);
+            case Expression.Cast cast
+            when preservesValue(cast) || preservesKey(cast) -> toTerm(cast.operand(), columns);
             default -> createVariable();
         };
     }

@@ -93,7 +93,8 @@ final class ReplayPlanner {
                 .addEqualTerms(root.equalities());
         return rewriteAllScans(root, terms, true) instanceof PlanNode serial
                 ? serial
-                : TargetScan.findScan(recheckLimitedRows(root, terms, countScans(source) - 1)).replaceScan(rows);
+                : TargetScan.findScan(recheckLimitedRows(root, terms, countScans(source) - 1))
+                        .replaceScan(rows);
     }
 
     /** Returns an INSERT's source, whose output is valid for {@code keys}. It equals {@code source} if no scan reads {@code rows}. */
@@ -120,7 +121,8 @@ final class ReplayPlanner {
     private PlanNode recheckLimitedRows(Relation relation, KeyTerms terms, long scanCount) {
         if (findPartitionTerms(relation) == null) {
             Iterator<Input> inputs = relation.inputs().iterator();
-            return Plans.rewriteInputs(relation.node(), _ -> recheckLimitedRows(inputs.next().relation(), terms, scanCount));
+            return Plans.rewriteInputs(
+                    relation.node(), _ -> recheckLimitedRows(inputs.next().relation(), terms, scanCount));
         }
         List<Term> rowKey = findRowKey(relation);
         if (!(relation.node() instanceof PlanNode.Limit)
@@ -190,9 +192,11 @@ final class ReplayPlanner {
             case PlanNode.Join join -> join.joinType() == JoinType.SINGLE;
             case PlanNode.Apply apply -> apply.joinType() == JoinType.SINGLE;
             case PlanNode.Filter _ -> columns.allMatch(isKey);
-            case PlanNode.Sort sort -> sort.keys().stream().mapToInt(SortKey::column).allMatch(isKey);
+            case PlanNode.Sort sort ->
+                sort.keys().stream().mapToInt(SortKey::column).allMatch(isKey);
             case PlanNode.Window window ->
-                IntStream.concat(columns, window.getSortKeys().stream().mapToInt(SortKey::column)).allMatch(isKey);
+                IntStream.concat(columns, window.getSortKeys().stream().mapToInt(SortKey::column))
+                        .allMatch(isKey);
             default -> false;
         };
     }
@@ -232,11 +236,13 @@ final class ReplayPlanner {
         return new PlanNode.Project(joined, outputs);
     }
 
-    private static PlanNode joinOnKey(JoinType joinType, PlanNode left, List<Integer> leftIndexes, PlanNode right, List<Integer> rightIndexes) {
+    private static PlanNode joinOnKey(
+            JoinType joinType, PlanNode left, List<Integer> leftIndexes, PlanNode right, List<Integer> rightIndexes) {
         int width = left.getOutputTypes().size();
         List<Expression> columns = Plans.getColumns(new PlanNode.Join(JoinType.INNER, left, right, Expressions.TRUE));
         Expression condition = Expressions.and(IntStream.range(0, leftIndexes.size())
-                .mapToObj(index -> Expressions.compare("=", columns.get(leftIndexes.get(index)), columns.get(width + rightIndexes.get(index))))
+                .mapToObj(index -> Expressions.compare(
+                        "=", columns.get(leftIndexes.get(index)), columns.get(width + rightIndexes.get(index))))
                 .toList());
         return new PlanNode.Join(joinType, left, right, condition);
     }
@@ -275,7 +281,7 @@ final class ReplayPlanner {
         return preservesKey ? findRowKey(relation.inputs().getFirst().relation()) : null;
     }
 
-    private static boolean repeatsRows(JoinType joinType) {
+    static boolean repeatsRows(JoinType joinType) {
         return joinType.outputsPairs() && joinType != JoinType.SINGLE;
     }
 

@@ -35,7 +35,6 @@ final class UpdateOrDelete implements KeyedStatement {
 
     UpdateOrDelete(WriteCommand command, PlanNode source, WriteMemoryPool.Reservation memory) {
         this.table = command.table();
-        this.source = source;
         this.deletes = command instanceof WriteCommand.Delete;
         this.memory = memory;
         if (!table.isKeyed()) {
@@ -43,7 +42,8 @@ final class UpdateOrDelete implements KeyedStatement {
                     "cannot %s table \"%s\": it is append-only, because it has no primary key",
                     deletes ? "delete from" : "update", table.name());
         }
-        target = TargetScan.findScan(source);
+        target = TargetScan.findScan(source).bindRandomCalls();
+        this.source = target.plan();
     }
 
     @Override

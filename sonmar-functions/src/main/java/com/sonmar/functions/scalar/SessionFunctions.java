@@ -3,15 +3,16 @@ package com.sonmar.functions.scalar;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
-import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.Dates;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 
@@ -48,9 +49,7 @@ final class SessionFunctions {
         defineSessionCall(registry, "set_config", DataType.TEXT, DataType.TEXT, DataType.TEXT, DataType.BOOLEAN);
         registry.define("random")
                 .withTraits(Trait.VOLATILE, Trait.USES_CUT, Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
-                .withTypeRule(types -> types.stream().allMatch(type -> Numerics.isInteger(type.kind()))
-                        ? new Signature(Collections.nCopies(types.size(), DataType.BIGINT), DataType.DOUBLE)
-                        : null)
+                .withTypeRule(types -> new Signature(types, DataType.DOUBLE))
                 .implement(SessionFunctions::createRandomKernel);
         registry.define("pg_sleep")
                 .withParameters(DataType.DOUBLE)
@@ -109,15 +108,19 @@ final class SessionFunctions {
                 .hashUnencodedChars(site.context().getRandomSeed())
                 .asLong();
         return (arguments, count) -> {
-            double[] results = new double[count];
-            for (int i = 0; i < count; i++) {
-                long hash = seed;
-                for (Vector argument : arguments) {
-                    hash = new SplittableRandom(hash ^ (argument.isNull(i) ? -1 : Kernels.getLongs(argument)[i]))
-                            .nextLong();
+            long[] hashes = new long[count];
+            Arrays.fill(hashes, seed);
+            int argumentIndex = 0;
+            for (Vector argument : arguments) {
+                long[] bits = site.getType(argumentIndex++).equals(DataType.BIGINT)
+                        ? Kernels.getLongs(argument)
+                        : VectorHashes.hashRows(List.of(argument), count);
+                for (int i = 0; i < count; i++) {
+                    hashes[i] = new SplittableRandom(hashes[i] ^ (argument.isNull(i) ? -1 : bits[i])).nextLong();
                 }
-                results[i] = (hash >>> 11) * 0x1p-53;
             }
+            double[] results = new double[count];
+            Arrays.setAll(results, i -> (hashes[i] >>> 11) * 0x1p-53);
             return new DoubleVector(results, null, count);
         };
     }

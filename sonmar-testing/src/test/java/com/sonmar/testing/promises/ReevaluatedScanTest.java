@@ -1,9 +1,13 @@
 package com.sonmar.testing.promises;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which scans of a write's own table read a concurrently changed row. */
 class ReevaluatedScanTest extends TwoSessionFixture {
@@ -174,7 +178,8 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     void followsACoercionToTheKeyType(String keyType, String sourceType, String key) throws SQLException {
         first.execute("CREATE TABLE first_copy (id " + keyType + " PRIMARY KEY, n bigint)");
         first.execute("CREATE TABLE second_copy (id " + sourceType + ")");
-        first.execute("INSERT INTO first_copy VALUES ('" + key + "', 10); INSERT INTO second_copy VALUES ('" + key + "')");
+        first.execute(
+                "INSERT INTO first_copy VALUES ('" + key + "', 10); INSERT INTO second_copy VALUES ('" + key + "')");
         for (String write : new String[] {
             "INSERT INTO first_copy SELECT s.id, o.n + 1 FROM second_copy s LEFT JOIN first_copy o ON o.id = s.id"
                     + " ON CONFLICT (id) DO UPDATE SET n = excluded.n",
@@ -193,6 +198,35 @@ class ReevaluatedScanTest extends TwoSessionFixture {
         commitAfterChange("WITH draws AS MATERIALIZED (SELECT id, (random() * 1e12)::bigint r FROM " + relation + ")"
                 + " UPDATE target t SET n = a.r - b.r FROM draws a, draws b WHERE a.id = t.id AND b.id = t.id % 3 + 1");
         assertRows("(SELECT count(DISTINCT n), sum(n) FROM target) total", "3:0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int | UPDATE first_copy SET n = 1 WHERE random() < 0.5
+            text | UPDATE first_copy SET n = 1 WHERE random() < 0.5
+            numeric(30) | DELETE FROM first_copy WHERE random() < 0.5
+            bigint | DELETE FROM first_copy t WHERE random() < 0.5 AND NOT EXISTS (SELECT FROM source s WHERE s.id = t.id)
+            """)
+    void repeatsARandomSample(String keyType, String write) throws SQLException {
+        assertRepeatsSample(keyType, write);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a joined row has another identity in a replay", withExceptions = SQLException.class)
+    void repeatsARandomSampleOfAJoin() throws SQLException {
+        first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 400) id");
+        assertRepeatsSample("int", "UPDATE first_copy t SET n = 1 FROM source s WHERE s.id = t.id AND random() < 0.5");
+    }
+
+    private void assertRepeatsSample(String keyType, String write) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id " + keyType + " PRIMARY KEY, n int, m int)");
+        first.execute("INSERT INTO first_copy SELECT id, 0, 0 FROM generate_series(1, 400) id");
+        first.execute("BEGIN");
+        int rowCount = first.execute(write);
+        second.execute("UPDATE first_copy SET m = 1");
+        first.execute("COMMIT");
+        assertThat(rowCount).isBetween(100, 300);
+        assertRows("(SELECT 400 - count(*) FROM first_copy WHERE n = 0) sample", Integer.toString(rowCount));
     }
 
     private void commitAfterChange(String write) throws SQLException {
