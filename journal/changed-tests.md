@@ -36,3 +36,11 @@ including edits of tests that were added in between. A verdict comes from readin
 | `iceberg-numeric-is-string.sh`, cases of `OpenSqlBugTest` | Ordinary tests replace them. `DerivedNumericTest` also checks the exact Iceberg type. |
 | `ConditionalWriteTest` | An `UPDATE` with an expired cut now completes, which `RetryCompletionTest` checks. `INSERT ... SELECT` keeps the assertion. |
 | `DebeziumEventsTest`, the restore tests | They follow new, documented refusals: a NULL decimal without the required setting, and a restore without log disks or `--allow-data-loss`. The row comparisons are unchanged. |
+
+## Re-evaluation
+
+A tester, which is a model, ran the five expectations of `WriteReevaluationTest` that `d26722f1` changed on PostgreSQL 15. All five new values are PostgreSQL's, and as strict.
+Three old ones were serial results, and two were neither.
+
+Two later changes of `ReevaluatedScanTest` have no second review. The upsert from `ORDER BY random() LIMIT 3` expects its source at the cut, instead of the serial result.
+`repeatsTheRowsOfAnUnspecifiedLimit` therefore resets its rows before each statement; its assertion is unchanged.
