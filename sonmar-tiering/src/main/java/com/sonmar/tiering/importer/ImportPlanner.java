@@ -55,6 +55,7 @@ final class ImportPlanner {
     private final Map<ImportLedger.Source, SourceFile> knownFiles = new LinkedHashMap<>();
 
     private final Map<SourceFile, ImportLedger.Source> sourcesByFile = new HashMap<>();
+    private final Set<SourceFile> replacingFiles = new HashSet<>();
 
     /** Plans to load each of {@code files} whose content is new, once. */
     ImportPlanner(
@@ -74,8 +75,8 @@ final class ImportPlanner {
                 ledger.copies().keySet(), path -> requireNonNull(ledger.copies().get(path)));
         planNewFiles(files, policy);
         if (policy != ChangedFilePolicy.APPEND) {
-            checkNoSecondCorrection(files);
             planChangedFiles(files, policy);
+            checkNoSecondCorrection(files);
         }
     }
 
@@ -207,7 +208,7 @@ final class ImportPlanner {
     /** Distinguishes a copy from a rename: returns whether a file other than {@code file} has the content of {@code source} too. */
     private boolean hasOtherFile(SourceFile file, ImportLedger.Source source) {
         return knownFiles.containsKey(source)
-                || Stream.concat(Stream.of(source.path()), copyPathsByDigest.get(source.digest()).stream())
+                || streamPaths(source)
                         .map(Path::of)
                         .filter(Files::isRegularFile)
                         .anyMatch(other -> !SourcePaths.toCanonicalPath(other).equals(file.getCanonicalPath())
@@ -240,7 +241,8 @@ final class ImportPlanner {
     /** The ledger does not record which source has replaced a path's rows, so new content there would add to that source's rows. */
     private void checkNoSecondCorrection(List<SourceFile> files) {
         Set<String> correctionDigests = files.stream()
-                .filter(file -> !listVersions(file).isEmpty() && !isLastVersionReplaced(file))
+                .filter(file -> replacingFiles.contains(file)
+                        || (!listVersions(file).isEmpty() && !isLastVersionReplaced(file)))
                 .map(SourceFile::getDigest)
                 .collect(Collectors.toSet());
         for (SourceFile file : plan.files()) {
@@ -252,29 +254,36 @@ final class ImportPlanner {
         }
     }
 
+    /** The path of a switched link counts only if its former target may be a copy that has not been corrected itself. */
     private boolean isLastVersionReplaced(SourceFile file) {
-        Stream<Path> paths = listVersions(file).isEmpty()
-                ? Stream.of(file.getRealPath(), file.getCanonicalPath(), file.getGivenPath())
-                : Stream.of(file.getRealPath());
-        return paths.flatMap(path -> Stream.ofNullable(ledger.copies().get(path.toString())))
-                .anyMatch(digest -> !sourcesByDigest.containsKey(digest));
+        return findReplacedDigest(file.getRealPath()).isPresent()
+                || (listVersions(file).isEmpty()
+                        && Stream.of(file.getCanonicalPath(), file.getGivenPath())
+                                .flatMap(path -> findReplacedDigest(path).stream())
+                                .flatMap(digest -> resolveOtherPaths(copyPathsByDigest.get(digest).stream(), file))
+                                .anyMatch(path ->
+                                        listVersions(List.of(path), path).isEmpty()));
+    }
+
+    private Optional<String> findReplacedDigest(Path path) {
+        return Optional.ofNullable(ledger.copies().get(path.toString()))
+                .filter(digest -> !sourcesByDigest.containsKey(digest));
     }
 
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
+        Set<Path> listedPaths = files.stream().map(SourceFile::getRealPath).collect(Collectors.toSet());
         for (SourceFile file : files) {
             List<ImportLedger.Source> versions = listVersions(file);
             if (versions.isEmpty() || versions.contains(sourcesByFile.get(file))) {
                 continue;
             }
             ImportLedger.Source version = findLastVersion(file, versions);
-            boolean isSwitchedLink = !listVersions(List.of(file.getRealPath()), file.getRealPath())
-                    .contains(version);
-            if (isSwitchedLink && knownFiles.containsKey(version)) {
-                continue;
-            }
             boolean isCopy = wasCopy(file, version);
             if (isCopy && policy == ChangedFilePolicy.REPLACE_ORIGINAL) {
+                if (knownFiles.containsKey(version) && wasLinkToListedFile(file, version, listedPaths)) {
+                    continue;
+                }
                 knownFiles.remove(version);
                 plan.copies().digestsByPath().putIfAbsent(version.path(), version.digest());
             } else if (knownFiles.containsKey(version)) {
@@ -291,7 +300,24 @@ final class ImportPlanner {
             }
             progress.accept("Replacing the earlier version of " + file.getPath());
             plan.replacedSources().add(version);
+            replacingFiles.add(file);
         }
+    }
+
+    /**
+     * Returns whether the path of {@code file} had {@code version} only through a link to its original or to another listed file. The
+     * ledger does not record a link's target, so any file that had the content may have been it.
+     */
+    private boolean wasLinkToListedFile(SourceFile file, ImportLedger.Source version, Set<Path> listedPaths) {
+        if (listVersions(List.of(file.getRealPath()), file.getRealPath()).contains(version)) {
+            return false;
+        }
+        Set<Path> targets = resolveOtherPaths(streamPaths(version), file).collect(Collectors.toSet());
+        return targets.size() == 1 || listedPaths.containsAll(targets);
+    }
+
+    private Stream<String> streamPaths(ImportLedger.Source source) {
+        return Stream.concat(Stream.of(source.path()), copyPathsByDigest.get(source.digest()).stream());
     }
 
     /** Partitions that link to one file have a source each, and share a real path after DROP COLUMN. */
@@ -310,12 +336,17 @@ final class ImportPlanner {
         return ledger.duplicatedDigests().contains(source.digest())
                 && !sourcesByPath.containsEntry(file.getCanonicalPath(), source)
                 && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source)
-                && !resolvesToFile(Path.of(source.path()), file);
+                && !resolvePath(Path.of(source.path())).equals(file.getRealPath());
     }
 
-    private static boolean resolvesToFile(Path path, SourceFile file) {
+    private static Stream<Path> resolveOtherPaths(Stream<String> paths, SourceFile file) {
+        return paths.map(path -> resolvePath(Path.of(path))).filter(path -> !path.equals(file.getRealPath()));
+    }
+
+    /** Returns the real path, or {@code path} itself if it no longer exists. */
+    private static Path resolvePath(Path path) {
         try {
-            return Files.exists(path) && path.toRealPath().equals(file.getRealPath());
+            return Files.exists(path) ? path.toRealPath() : path;
         } catch (IOException e) {
             throw SourcePaths.toReadError(path, e);
         }
