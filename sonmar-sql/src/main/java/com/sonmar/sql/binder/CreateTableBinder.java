@@ -12,7 +12,9 @@ import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
@@ -111,10 +113,13 @@ final class CreateTableBinder {
                         && hasDeclaredType(
                                 aggregate.input(), aggregate.groupKeys().get(index));
             case PlanNode.UnionAll union ->
-                isCommonTypeDeclared(plan, index, union.inputs().stream().map(input -> hasDeclaredType(input, index)));
+                isCommonTypeDeclared(
+                        plan.getOutputTypes().get(index),
+                        union.inputs().stream().map(input -> hasDeclaredType(input, index)));
             case PlanNode.Values values ->
                 isCommonTypeDeclared(
-                        plan, index, values.rows().stream().map(row -> hasDeclaredType(plan, row.get(index))));
+                        values.types().get(index),
+                        values.rows().stream().map(row -> hasDeclaredType(plan, row.get(index))));
             // The outputs of the other nodes start with those of their inputs.
             default -> {
                 int inputIndex = index;
@@ -132,7 +137,10 @@ final class CreateTableBinder {
     private static boolean hasDeclaredType(PlanNode input, Expression expression) {
         return switch (expression) {
             case Expression.ColumnReference column -> hasDeclaredType(input, column.index());
-            case Expression.Cast cast -> cast.type().equals(cast.operand().type());
+            case Expression.Cast cast ->
+                cast.type().equals(cast.operand().type())
+                        || (cast.context() == CastContext.EXPLICIT
+                                && cast.type().precision() > 0);
             case Expression.Coalesce coalesce ->
                 coalesce.operands().stream().allMatch(operand -> hasDeclaredType(input, operand));
             case Expression.Case choice ->
@@ -143,17 +151,39 @@ final class CreateTableBinder {
     }
 
     /** One operand suffices to declare a {@code numeric} without a precision, since that type rounds no value of the others. */
-    private static boolean isCommonTypeDeclared(PlanNode plan, int index, Stream<Boolean> areOperandsDeclared) {
-        return plan.getOutputTypes().get(index).equals(DataType.NUMERIC)
+    private static boolean isCommonTypeDeclared(DataType type, Stream<Boolean> areOperandsDeclared) {
+        return type.equals(DataType.NUMERIC)
                 ? areOperandsDeclared.anyMatch(Boolean::booleanValue)
                 : areOperandsDeclared.allMatch(Boolean::booleanValue);
     }
 
-    /** Marks the {@code numeric} result of a cast in the statement by an identity cast, which the binder creates nowhere else. */
-    static Expression markDeclaredType(Expression result) {
-        return result.type().kind() == TypeKind.NUMERIC
-                ? new Expression.Cast(result, result.type(), CastContext.EXPLICIT)
-                : result;
+    /** Marks a {@code numeric} output whose type a cast in {@code node} declares by an identity cast, which the binder creates nowhere else. */
+    static Expression markDeclaredType(ExpressionNode node, Expression output) {
+        return output.type().kind() == TypeKind.NUMERIC && hasCastToType(node, output.type())
+                ? new Expression.Cast(output, output.type(), CastContext.EXPLICIT)
+                : output;
+    }
+
+    private static boolean hasCastToType(ExpressionNode node, DataType type) {
+        return switch (node) {
+            case ExpressionNode.TypeCast cast -> cast.type().equals(type);
+            case ExpressionNode.Operation operation
+            when operation.operands().size() == 1 ->
+                type.equals(DataType.NUMERIC)
+                        && hasCastToType(operation.operands().getFirst(), type);
+            case ExpressionNode.FunctionCall call
+            when call.name().equals("coalesce") ->
+                isCommonTypeDeclared(type, call.arguments().stream().map(argument -> hasCastToType(argument, type)));
+            case ExpressionNode.ScalarSubquery subquery
+            when subquery.query().body() instanceof QueryBody.Select select ->
+                select.items().stream().anyMatch(item -> hasCastToType(item.expression(), type));
+            case ExpressionNode.CaseExpression choice ->
+                isCommonTypeDeclared(
+                        type,
+                        Stream.concat(choice.results().stream(), Stream.ofNullable(choice.otherwise()))
+                                .map(result -> hasCastToType(result, type)));
+            default -> false;
+        };
     }
 
     /** Without a small enough {@code scale}, the column keeps the scale of each value, which Iceberg can store only as a string. */

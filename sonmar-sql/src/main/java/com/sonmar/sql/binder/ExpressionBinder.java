@@ -215,8 +215,7 @@ final class ExpressionBinder {
     private Expression bindCast(TypeCast cast) {
         DataType elementType = cast.type().elementType();
         if (elementType == null || !(cast.operand() instanceof ArrayConstructor array)) {
-            Expression result = coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
-            return getEnvironment().context().createsTable() ? CreateTableBinder.markDeclaredType(result) : result;
+            return coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
         }
         if (array.elements().isEmpty()) {
             return new Constant(new Value(cast.type(), List.of()));

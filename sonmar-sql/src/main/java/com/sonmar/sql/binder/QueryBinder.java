@@ -205,13 +205,23 @@ final class QueryBinder {
         checkColumnCount(values.rows().getFirst().size());
         ExpressionBinder binder = new ExpressionBinder(environment, Scope.EMPTY, Clause.VALUES);
         List<List<Expression>> rows = coercions.unifyColumns(
-                "VALUES", values.rows().stream().map(binder::bindAll).toList());
+                "VALUES",
+                values.rows().stream().map(row -> bindValuesRow(binder, row)).toList());
         List<String> names = IntStream.rangeClosed(1, rows.getFirst().size())
                 .mapToObj(number -> "column" + number)
                 .toList();
         BoundQuery query = BoundQuery.of(createRows(rows), names);
         context.getHintedUnions().addValues(values, query);
         return query;
+    }
+
+    private List<Expression> bindValuesRow(ExpressionBinder binder, List<ExpressionNode> row) {
+        List<Expression> values = binder.bindAll(row);
+        return context.createsTable()
+                ? IntStream.range(0, row.size())
+                        .mapToObj(index -> CreateTableBinder.markDeclaredType(row.get(index), values.get(index)))
+                        .toList()
+                : values;
     }
 
     /** Returns the relation of {@code rows}, which have equal types. A row with a placeholder needs its own query. */

@@ -33,6 +33,9 @@ final class SelectBinder {
     private final ExpressionBinder binder;
     private final SelectList list = new SelectList(new ArrayList<>(), new ArrayList<>());
 
+    /** The syntax of each output, or the star that it comes from. */
+    private final List<ExpressionNode> outputNodes = new ArrayList<>();
+
     SelectBinder(Environment environment, Select select) {
         this.select = select;
         context = environment.context();
@@ -92,7 +95,22 @@ final class SelectBinder {
         sortKeys = results.subList(outputCount, outputCount + sortKeyCount);
         BoundQuery query = new BoundQuery(rows.getRelation(), list.names(), results.subList(0, outputCount));
         context.getHintedUnions().addSelect(select, sourceRows, from.scope(), query);
-        return select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
+        Result result = select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
+        return context.createsTable() ? markDeclaredTypes(result) : result;
+    }
+
+    /** Comes last, since a marked expression equals no unmarked key. A sort key stays equal to its output, which may be volatile. */
+    private Result markDeclaredTypes(Result result) {
+        List<Expression> outputs = result.query().outputs();
+        List<Expression> markedOutputs = new ArrayList<>();
+        for (ExpressionNode node : outputNodes) {
+            markedOutputs.add(CreateTableBinder.markDeclaredType(node, outputs.get(markedOutputs.size())));
+        }
+        return new Result(
+                result.query().withOutputs(markedOutputs),
+                Plans.rewriteAll(
+                        result.sortKeys(),
+                        key -> outputs.contains(key) ? markedOutputs.get(outputs.indexOf(key)) : key));
     }
 
     private List<Set<Expression>> bindGroupingSets() {
@@ -127,6 +145,7 @@ final class SelectBinder {
             for (Scope.Field field : from.scope().expandStar(star)) {
                 list.names().add(field.name());
                 list.expressions().add(field.value());
+                outputNodes.add(star);
             }
         } else {
             Expression expression = binder.bind(item.expression());
@@ -136,6 +155,7 @@ final class SelectBinder {
                                     ? item.alias()
                                     : ColumnLabels.getLabel(item.expression(), expression, placeholders));
             list.expressions().add(expression);
+            outputNodes.add(item.expression());
         }
         context.getNamedRelations().recordUse(uses -> uses.addItem(item, from.scope(), list));
         QueryBinder.checkColumnCount(list.names().size());

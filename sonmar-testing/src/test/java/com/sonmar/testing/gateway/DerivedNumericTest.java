@@ -100,6 +100,14 @@ class DerivedNumericTest {
             1.125 | SELECT * FROM (SELECT sum(amount)::numeric FROM sales) s
             1.125 | VALUES (0::numeric), (1)
             1.125 | SELECT 0::numeric UNION SELECT id FROM sales
+            1.125 | SELECT round(amount, 1)::numeric FROM sales GROUP BY 1 ORDER BY round(amount, 1)
+            1.125 | SELECT DISTINCT sum(amount)::numeric FROM sales GROUP BY id ORDER BY sum(amount)
+            1.125 | SELECT id::numeric FROM sales GROUP BY ROLLUP (1)
+            1.125 | SELECT (SELECT s.id::numeric) FROM sales s
+            1.125 | SELECT coalesce(id::numeric, 0) FROM sales
+            1.125 | SELECT CASE WHEN id = 1 THEN id::numeric END FROM sales
+            1.125 | SELECT -1::numeric
+            1.13  | SELECT amount::numeric(10,2) FROM sales GROUP BY 1 HAVING amount > 0
             1.13  | SELECT max(amount)::numeric(10,2) FROM sales
             1.13  | SELECT coalesce(amount, 0::numeric(10,2)) FROM sales
             1.13  | SELECT CASE WHEN id = 1 THEN amount ELSE 0::numeric(10,2) END FROM sales
@@ -111,6 +119,15 @@ class DerivedNumericTest {
         client.execute("INSERT INTO declared VALUES (1.125)");
 
         assertThat(client.queryRows("TABLE declared")).contains(List.of(expectedValue));
+    }
+
+    @Test
+    void sortsByTheStoredValueOfAVolatileCast() throws SQLException {
+        client.execute(
+                "CREATE TABLE smallest AS SELECT random()::numeric AS r FROM generate_series(1, 10000) ORDER BY 1 LIMIT 50");
+
+        assertThat(client.queryRows("SELECT count(*) FROM smallest WHERE r < 0.5"))
+                .containsExactly(List.of("50"));
     }
 
     @Test
