@@ -80,7 +80,9 @@ final class PartitionMerger {
             if (earliest.getValue().getFirst().timestamp() > maxTimestamp) {
                 break;
             }
-            output.add(earliest.getValue().removeFirst());
+            var record = earliest.getValue().removeFirst();
+            output.add(record);
+            heldBytesByPartition.merge(earliest.getKey(), -BoundedConsumer.getSizeInBytes(record), Long::sum);
             if (earliest.getValue().isEmpty()) {
                 isOrderKnown = isAtEnd(earliest.getKey());
                 queues.remove(earliest.getKey());
@@ -94,15 +96,31 @@ final class PartitionMerger {
         consumer.resume(emptyPartitions);
     }
 
-    /** Drops the largest queues until the others have at most {@code maxHeldBytes}, and returns the first record of each. */
+    /**
+     * Truncates the largest queues to their share until all have at most {@code maxHeldBytes}, and returns the first record that each
+     * has lost. A queue keeps its head, because the merge would otherwise fetch it again for every few records.
+     */
     List<ConsumerRecord<byte[], byte[]>> evictQueues(long maxHeldBytes) {
         List<ConsumerRecord<byte[], byte[]>> firstRecords = new ArrayList<>();
         while (heldBytesByPartition.values().stream().mapToLong(Long::longValue).sum() > maxHeldBytes) {
             TopicPartition partition = Collections.max(heldBytesByPartition.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
-            var firstRecord = requireNonNull(queues.remove(partition)).getFirst();
-            heldBytesByPartition.remove(partition);
-            evictedTimestamps.put(partition, firstRecord.timestamp());
+            var queue = requireNonNull(queues.get(partition));
+            long maxQueueBytes = maxHeldBytes / consumer.assignment().size();
+            long queueBytes =
+                    queue.stream().mapToLong(BoundedConsumer::getSizeInBytes).sum();
+            ConsumerRecord<byte[], byte[]> firstRecord;
+            do {
+                firstRecord = queue.removeLast();
+                queueBytes -= BoundedConsumer.getSizeInBytes(firstRecord);
+            } while (queueBytes > maxQueueBytes);
+            if (queue.isEmpty()) {
+                queues.remove(partition);
+                heldBytesByPartition.remove(partition);
+                evictedTimestamps.put(partition, firstRecord.timestamp());
+            } else {
+                heldBytesByPartition.put(partition, queueBytes);
+            }
             firstRecords.add(firstRecord);
         }
         return firstRecords;

@@ -44,12 +44,17 @@ final class PartitionReader implements AutoCloseable {
     private final SourceOptions options;
     private final TopicInspector inspector;
     private final int maxBatchBytes;
-    private final BoundedConsumer boundedConsumer;
-    private final Consumer<byte[], byte[]> consumer;
+    private final ClientFactory clients;
     private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
     private final Map<Integer, OffsetAndMetadata> fetchPositions = new HashMap<>();
-    private final PartitionMerger merger;
     private final PartitionEnds ends;
+    private BoundedConsumer boundedConsumer;
+    private Consumer<byte[], byte[]> consumer;
+    private PartitionMerger merger;
+
+    /** The partition count from which the consumer's limits were derived; 0 without a merge. */
+    private int mergePartitionCount;
+
     private long topicCheckNanos;
 
     /** A batch exceeds {@code maxBatchBytes} by at most one record. */
@@ -57,13 +62,19 @@ final class PartitionReader implements AutoCloseable {
         this.task = task;
         this.inspector = inspector;
         this.maxBatchBytes = maxBatchBytes;
+        this.clients = clients;
         options = clients.getOptions();
+        ends = new PartitionEnds(inspector);
+        openConsumer(options.isDebezium() ? inspector.describeTopic().partitionCount() : 0);
+    }
+
+    private void openConsumer(int partitionCount) {
+        mergePartitionCount = partitionCount;
         Map<String, Object> properties = new HashMap<>(Map.of("fetch.max.bytes", 2 * maxBatchBytes));
         int maxPollBytes = maxBatchBytes;
         if (options.isDebezium()) {
             // A merge buffers a fetch of each partition, and the partition that it needs waits for a fetch of idle
             // ones.
-            int partitionCount = inspector.describeTopic().partitionCount();
             maxPollBytes = Math.clamp(MERGE_BATCH_COUNT * maxBatchBytes / partitionCount, 1, maxBatchBytes);
             properties.put("max.poll.records", Math.ceilDiv(MAX_MERGE_RECORD_COUNT, partitionCount));
             properties.put("fetch.max.wait.ms", Math.toIntExact(BATCH_INTERVAL.toMillis()));
@@ -71,7 +82,6 @@ final class PartitionReader implements AutoCloseable {
         properties.put("max.partition.fetch.bytes", maxPollBytes);
         boundedConsumer = new BoundedConsumer(clients, properties, IsolationLevel.READ_COMMITTED, maxPollBytes);
         consumer = boundedConsumer.getConsumer();
-        ends = new PartitionEnds(inspector);
         merger = new PartitionMerger(consumer, inspector);
     }
 
@@ -107,6 +117,9 @@ final class PartitionReader implements AutoCloseable {
 
     /** Returns the next records, possibly none. Each will take {@code fixedRowBytes} besides its content once it is decoded. */
     List<ConsumerRecord<byte[], byte[]>> readBatch(int fixedRowBytes) {
+        if (options.isDebezium() && fetchPositions.size() > mergePartitionCount) {
+            reopenConsumer();
+        }
         int maxRecordCount = Math.clamp(maxBatchBytes / fixedRowBytes, 1, MAX_BATCH_RECORD_COUNT);
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         long deadlineNanos = System.nanoTime()
@@ -159,15 +172,17 @@ final class PartitionReader implements AutoCloseable {
     @Nullable
     Long getLag() {
         long lag = (long) unbatchedRecords.size() + Iterables.size(merger.getHeldRecords());
+        Set<TopicPartition> pausedPartitions = consumer.paused();
         for (TopicPartition partition : consumer.assignment()) {
             OptionalLong stableLag = consumer.currentLag(partition);
-            if (stableLag.isEmpty() || ends.isStale()) {
+            // The consumer has no lag for a rewound partition, which is paused before at least one record.
+            if ((stableLag.isEmpty() && !pausedPartitions.contains(partition)) || ends.isStale()) {
                 return null;
             }
             // The consumer's lag ends at the first open transaction.
             long position =
                     requireNonNull(fetchPositions.get(partition.partition())).offset();
-            lag += Math.max(stableLag.getAsLong(), ends.getEndOffset(partition.partition()) - position);
+            lag += Math.max(stableLag.orElse(1), ends.getEndOffset(partition.partition()) - position);
         }
         return lag;
     }
@@ -208,6 +223,15 @@ final class PartitionReader implements AutoCloseable {
             partitions.forEach(partition -> seekPartition(partition, new OffsetAndMetadata(0)));
         }
         ends.requestEnds(fetchPositions.keySet());
+    }
+
+    /** A consumer's limits for each partition are fixed, so those of a smaller topic would exceed the merge's memory. */
+    private void reopenConsumer() {
+        Map<Integer, OffsetAndMetadata> positions = getPositions();
+        unbatchedRecords.clear();
+        boundedConsumer.close();
+        openConsumer(positions.size());
+        seekPositions(positions);
     }
 
     private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {

@@ -66,6 +66,34 @@ class KafkaMemoryTest extends KafkaFixture {
                 .isEqualTo("200 56 255");
     }
 
+    /** The transaction makes the whole backlog visible at once. */
+    @Test
+    void aDebeziumBacklogLoadsAfterItsTopicHasGrown() throws Exception {
+        int partitionCount = 32;
+        int recordCount = 100_000;
+        broker.createTopic("orders", 1);
+        cluster.execute("CREATE TABLE orders (id bigint PRIMARY KEY)");
+        createSource("orders", ", format = 'debezium', unknown_fields = 'ignore'");
+        broker.sendValues("orders", 0, "{\"op\": \"c\", \"after\": {\"id\": 0}}");
+        waitForRecords("orders", 1);
+        broker.addPartitions("orders", partitionCount);
+        long startMillis = System.currentTimeMillis();
+        try (var producer = broker.createProducer(Map.of("transactional.id", "orders"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            for (int id = 1; id < recordCount; id++) {
+                String event =
+                        "{\"op\": \"c\", \"after\": {\"id\": %d, \"note\": \"%s\"}}".formatted(id, "x".repeat(3000));
+                var _ = producer.send(new ProducerRecord<>(
+                        "orders", id % partitionCount, startMillis + id, "{\"id\": " + id + "}", event));
+            }
+            producer.commitTransaction();
+        }
+
+        waitForRecords("orders", recordCount);
+        assertThat(queryText("SELECT count(*) FROM orders")).isEqualTo(String.valueOf(recordCount));
+    }
+
     @Test
     void aDebeziumEventWithTooManyValuesIsRejected() throws Exception {
         broker.createTopic("samples", 1);
