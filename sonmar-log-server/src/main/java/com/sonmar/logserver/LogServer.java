@@ -10,6 +10,7 @@ import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.replication.FetchQueue;
 import com.sonmar.logserver.replication.PeerMonitor;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.logserver.replication.RecordCopies;
@@ -105,6 +106,7 @@ public final class LogServer {
                 loop,
                 environment.readExecutor(),
                 environment.rpcClient(),
+                new FetchQueue(loop, environment.rpcClient()),
                 new ShardDirectory(loop, epochStore, shardCount),
                 wal,
                 store,

@@ -7,7 +7,6 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.rpc.NodeAddress;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * up a new or restarted replica, completes an epoch that is being sealed, and replaces corrupt entries.
  */
 final class Backfill {
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
-
     private record Gap(EpochLog log, long fromPosition, long endPosition) {}
 
     private final ReplicationContext context;
@@ -61,7 +58,7 @@ final class Backfill {
                 gap.log().getKind(), record.shard(), gap.log().getEpoch(), gap.fromPosition(), gap.endPosition());
         context.loop()
                 .handleResult(
-                        context.rpc().call(address, PeerProtocol.FETCH, request, FETCH_TIMEOUT),
+                        context.fetchQueue().submitFetch(address, request),
                         reply -> onEntries(gap, reply.entries(), sources.size()),
                         _ -> onEntries(gap, List.of(), sources.size()));
     }

@@ -20,6 +20,7 @@ public record ReplicationContext(
         EventLoop loop,
         Executor backgroundExecutor,
         RpcClient rpc,
+        FetchQueue fetchQueue,
         ShardDirectory directory,
         WriteAheadLog wal,
         EntryStore store,

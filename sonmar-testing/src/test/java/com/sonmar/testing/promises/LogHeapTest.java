@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.localcluster.NodeStatus;
@@ -9,6 +10,7 @@ import com.sonmar.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -68,6 +70,27 @@ class LogHeapTest {
         cluster.getProcesses().startNode("log-3");
         cluster.getProcesses().waitUntilReady();
 
+        checkTables();
+    }
+
+    /** The sources hold the replies that a paused node does not read. */
+    @Test
+    void refillsANodeThatPauses() {
+        cluster.getProcesses().killNode("log-3");
+        cluster.wipeNode("log-3");
+
+        cluster.getProcesses().startNode("log-3");
+        await().atMost(Duration.ofMinutes(5))
+                .pollInterval(Duration.ofMillis(10))
+                .ignoreExceptions()
+                .until(() -> cluster.sendGet("log-3", "/metrics").body().contains("sonmar_log_copied_entries"));
+        cluster.getProcesses().pauseNode("log-3");
+        Futures.sleep(Duration.ofSeconds(3));
+        cluster.getProcesses().resumeNode("log-3");
+
+        assertThat(cluster.getProcesses().getNodes(Role.LOG))
+                .allSatisfy(node -> assertThat(node.logFile()).content().doesNotContain("OutOfMemoryError"));
+        cluster.getProcesses().waitUntilReady();
         checkTables();
     }
 
