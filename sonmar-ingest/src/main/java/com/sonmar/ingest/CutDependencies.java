@@ -205,8 +205,9 @@ final class CutDependencies {
             // It is a request of its own.
             return conditions;
         }
+        boolean fillsSource = !isLater && !hasSameTarget && fixed.inputs().readsTable(other.getTable());
         for (PlanNode.Scan scan : scans) {
-            if (fixed.inputs().readsTable(scan.table()) && (fixed.hasKey() || writesSource)) {
+            if ((fillsSource || fixed.inputs().readsTable(scan.table())) && (fixed.hasKey() || writesSource)) {
                 conditions.add(() -> isUnchanged(scan, firstCut, other, skippedIndexes));
             }
         }

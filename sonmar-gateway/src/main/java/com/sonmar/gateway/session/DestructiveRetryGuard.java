@@ -48,7 +48,7 @@ final class DestructiveRetryGuard {
         }
     }
 
-    /** @param isCopy false if the write reads only the rows that it changes */
+    /** @param isCopy false if the write has no source table */
     private record Retry(TableDefinition target, String key, boolean isCopy) {}
 
     DestructiveRetryGuard(SessionServices services, PendingSchemaChanges schemaChanges, TableReads reads) {
@@ -64,12 +64,12 @@ final class DestructiveRetryGuard {
                 .map(TableEntry::definition)
                 .orElse(target);
         return SqlState.FEATURE_NOT_SUPPORTED.toException(
-                "cannot retry TRUNCATE, DROP TABLE or DROP COLUMN with a write that keeps an earlier attempt's source rows; the write with idempotency key \"%s\" to table \"%s\" is %s check the tables, and send only the statements that are not applied",
+                "cannot retry TRUNCATE, DROP TABLE or DROP COLUMN with a write that keeps an earlier attempt's rows; the write with idempotency key \"%s\" to table \"%s\" is %s; the DDL could remove rows that it has not copied, so check the tables, and copy those rows with a new key first",
                 key,
                 committed.name(),
                 services.writeService().isWriteComplete(committed, key)
-                        ? "complete:"
-                        : "incomplete: retry it on its own,");
+                        ? "complete"
+                        : "incomplete, so retry it on its own");
     }
 
     /** Call it after {@code command} is added to {@code writes}. */
@@ -85,9 +85,11 @@ final class DestructiveRetryGuard {
     /** Call it after the pending writes are committed, when it is final which of them are retries. */
     void recordCommit() {
         for (PendingWrite pending : pendingWrites) {
-            if (pending.readsRows() && pending.write().findRegisteredCut() instanceof Cut firstCut) {
+            if (pending.write().isRetry()) {
                 committedRetries.merge(
                         pending.target().id(), pending.toRetry(), (first, second) -> first.isCopy() ? first : second);
+            }
+            if (pending.write().findRegisteredCut() instanceof Cut firstCut) {
                 reads.recordRetriedSources(pending.sources(), firstCut);
             }
         }
@@ -118,12 +120,20 @@ final class DestructiveRetryGuard {
             }
         }
         for (PendingWrite pending : pendingWrites) {
-            if (pending.readsRows() && isRefused(pending.toRetry(), destroysTable)) {
-                if (pending.write().isRetry()) {
+            if (isRefused(pending.toRetry(), destroysTable)) {
+                // A write of constants may look up its key only at the commit.
+                if (pending.write().isRetry()
+                        || (!pending.readsRows()
+                                && services.writeService()
+                                        .isWriteComplete(
+                                                pending.target(),
+                                                pending.write().getClientKey()))) {
                     throw createError(
                             services, pending.target(), pending.write().getClientKey());
                 }
-                pending.write().requireFirstAttempt();
+                if (pending.readsRows()) {
+                    pending.write().requireFirstAttempt();
+                }
             }
         }
     }

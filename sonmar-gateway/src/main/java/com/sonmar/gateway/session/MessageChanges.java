@@ -8,13 +8,17 @@ import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.QueryBody;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.StatementNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,7 @@ final class MessageChanges {
             String targetName,
             @Nullable String initialTargetName,
             @Nullable String key,
+            boolean followsTruncate,
             boolean isReload) {}
 
     MessageChanges(GatewaySession session, List<Statement> statements) {
@@ -74,6 +79,15 @@ final class MessageChanges {
         return !dropsTable && emptiedNames.isEmpty() && namesWithDroppedColumn.isEmpty();
     }
 
+    boolean truncatesTable(String name) {
+        return truncatedNames.contains(name);
+    }
+
+    /** Returns whether a TRUNCATE removes the rows of {@code write}, which a retry does not store again. */
+    boolean removesRowsOf(Write write) {
+        return !write.followsTruncate() && truncatesTable(write.targetName());
+    }
+
     boolean dropsColumnOf(String initialName) {
         return namesWithDroppedColumn.contains(initialName);
     }
@@ -92,8 +106,27 @@ final class MessageChanges {
             case Command.Execute execute -> findPrepared(execute.name()).ifPresent(this::recordStatement);
             case SchemaCommand command -> recordSchemaCommand(command);
             case DataStatement data when !data.kind().isRead() -> recordWrite(data);
+            case DataStatement data
+            when data.syntax() instanceof QueryNode query && query.body() instanceof QueryBody.Select select ->
+                select.items().forEach(item -> recordSetConfig(item.expression()));
             default -> {}
         }
+    }
+
+    private void recordSetConfig(ExpressionNode expression) {
+        if (expression instanceof ExpressionNode.FunctionCall call
+                && call.name().equals("set_config")
+                && call.arguments().size() == 3
+                && findLiteralText(call.arguments().getFirst()) instanceof String name
+                && isKeySetting(name)) {
+            key = Strings.emptyToNull(findLiteralText(call.arguments().get(1)));
+        }
+    }
+
+    private static @Nullable String findLiteralText(ExpressionNode expression) {
+        return expression instanceof ExpressionNode.Literal literal
+                ? Objects.toString(literal.value().object(), null)
+                : null;
     }
 
     private void recordWrite(DataStatement statement) {
@@ -107,7 +140,8 @@ final class MessageChanges {
             if (isReload) {
                 emptiedNames.remove(name);
             }
-            writes.add(new Write(statement, name, findInitialName(name).orElse(null), key, isReload));
+            writes.add(new Write(
+                    statement, name, findInitialName(name).orElse(null), key, truncatesTable(name), isReload));
             key = null;
         } else if (statement.syntax() instanceof StatementNode.CreateTableAsNode) {
             key = null;

@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
@@ -26,7 +27,7 @@ record MessageRetryCheck(GatewaySession session, MessageChanges changes) {
                             .findTable(name)
                             .map(TableEntry::definition)
                             .filter(target -> write.isReload() || !restoresTruncatedRows(target, key))
-                            .ifPresent(target -> checkWrite(write.statement(), target, key));
+                            .ifPresent(target -> checkWrite(write, target, key));
                 }
             }
         }
@@ -38,31 +39,39 @@ record MessageRetryCheck(GatewaySession session, MessageChanges changes) {
                 && !session.getServices().writeService().isWriteComplete(target, key);
     }
 
-    private void checkWrite(DataStatement statement, TableDefinition target, String key) {
+    private void checkWrite(MessageChanges.Write write, TableDefinition target, String key) {
         SessionServices services = session.getServices();
         Cut firstCut = services.writeService().findRegisteredCut(target, key).orElse(null);
+        boolean losesValues = changes.dropsColumnOf(target.name()) || changes.removesRowsOf(write);
         if (firstCut == null) {
+            if (losesValues && services.writeService().isWriteComplete(target, key)) {
+                throw createError(target, key);
+            }
             return;
         }
         Catalog firstCatalog = FirstAttempt.findAttempt(services, getCatalog(), target, key)
                 .map(FirstAttempt::catalog)
                 .orElseGet(this::getCatalog);
         // A statement that cannot be planned reads a table that the message creates.
-        boolean isAccepted = planStatement(statement, firstCatalog)
+        boolean isAccepted = planStatement(write.statement(), firstCatalog)
                 .map(MessageRetryCheck::listSourceNames)
-                .filter(sourceNames -> sourceNames.isEmpty()
-                        ? !changes.dropsColumnOf(target.name())
-                        : isReload(sourceNames) && isRetained(firstCut))
+                .filter(sourceNames ->
+                        sourceNames.isEmpty() ? !losesValues : isReload(sourceNames) && isRetained(firstCut))
                 .isPresent();
         if (!isAccepted) {
-            session.getPermissions().checkPrivilege(target, Privilege.WRITE);
-            throw DestructiveRetryGuard.createError(services, target, key);
+            throw createError(target, key);
         }
+    }
+
+    private SonmarException createError(TableDefinition target, String key) {
+        session.getPermissions().checkPrivilege(target, Privilege.WRITE);
+        return DestructiveRetryGuard.createError(session.getServices(), target, key);
     }
 
     /** Returns whether the message only reloads tables, and has no write whose refusal would leave one truncated. */
     private boolean isReload(List<String> sourceNames) {
         return changes.destroysOnlyReloadedTables()
+                && sourceNames.stream().noneMatch(changes::truncatesTable)
                 && changes.getWrites().stream()
                         .allMatch(write -> write.isReload() || isIndependent(write, sourceNames));
     }
@@ -70,10 +79,20 @@ record MessageRetryCheck(GatewaySession session, MessageChanges changes) {
     private boolean isIndependent(MessageChanges.Write write, List<String> sourceNames) {
         return !sourceNames.contains(write.targetName())
                 && planStatement(write.statement(), getCatalog())
-                        .filter(bound ->
-                                bound instanceof BoundStatement.Insert || bound instanceof BoundStatement.CopyFrom)
+                        .filter(bound -> (bound instanceof BoundStatement.Insert insert && !mayAdvanceWatermark(insert))
+                                || bound instanceof BoundStatement.CopyFrom)
                         .filter(bound -> listSourceNames(bound).stream().noneMatch(sourceNames::contains))
                         .isPresent();
+    }
+
+    /** Returns whether {@code insert} may combine the current time with existing rows. */
+    private static boolean mayAdvanceWatermark(BoundStatement.Insert insert) {
+        return insert.onConflict() instanceof BoundStatement.OnConflict.DoUpdate
+                || ((insert.table().isKeyed() || !listSourceNames(insert).isEmpty())
+                        && Plans.containsNode(
+                                insert.source(),
+                                node -> Plans.getExpressions(node).stream()
+                                        .anyMatch(FunctionResolver::dependsOnStatement)));
     }
 
     private boolean isRetained(Cut cut) {

@@ -45,6 +45,15 @@ class DestructiveRetryTest extends TwoSessionFixture {
                 "BEGIN; TRUNCATE report;" + REBUILD + COPY + "DELETE FROM source; COMMIT",
                 "BEGIN;" + COPY + "DELETE FROM report;" + REBUILD + "DELETE FROM source; COMMIT",
                 "BEGIN;" + COPY + "COMMIT; TRUNCATE source",
+                "TRUNCATE report;" + REBUILD
+                        + "SELECT set_config('sonmar.idempotency_key', 'key', false); INSERT INTO target TABLE source; TRUNCATE source",
+                "TRUNCATE target; INSERT INTO report VALUES (1, extract(epoch FROM now()) * 1000000);" + SET_KEY
+                        + "INSERT INTO target SELECT * FROM source WHERE to_timestamp(n) < now()",
+                "TRUNCATE target, report;" + COPY + "TRUNCATE source;" + SET_KEY + "INSERT INTO source VALUES (3, 30);"
+                        + SET_KEY + "INSERT INTO report VALUES (4, 40)",
+                RELOAD + "SET sonmar.idempotency_key = 'second'; INSERT INTO target SELECT -id, n FROM target",
+                SET_KEY + "INSERT INTO source VALUES (3, 30); TRUNCATE report;" + REBUILD + "TRUNCATE source",
+                "DELETE FROM report;" + REBUILD + SET_KEY + "INSERT INTO target TABLE report; DELETE FROM source",
                 "TRUNCATE report;" + REBUILD + COPY + "TRUNCATE source",
                 "TRUNCATE target; BEGIN;" + COPY + "TRUNCATE source; COMMIT",
                 "TRUNCATE target; INSERT INTO report SELECT 1, count(*) FROM source;" + COPY + "DELETE FROM source",
@@ -61,6 +70,28 @@ class DestructiveRetryTest extends TwoSessionFixture {
         assertRefusedWithoutChange(message);
         second.execute("INSERT INTO source VALUES (2, 20)");
         assertRefusedWithoutChange(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "BEGIN;"})
+    void retriedMigrationOfConstantsKeepsItsColumn(String begin) throws SQLException {
+        String migration =
+                begin + "ALTER TABLE target ADD m bigint;" + SET_KEY + "INSERT INTO target (id, m) VALUES (1, 10);"
+                        + "ALTER TABLE target DROP n; ALTER TABLE target RENAME m TO n; COMMIT";
+        client.execute(migration);
+        assertRefusedWithoutChange(migration);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no check covers a load of constants that a DELETE has removed",
+            withExceptions = AssertionError.class)
+    void retriedLoadOfConstantsThatWereDeletedKeepsItsRebuiltTable() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute(
+                    SET_KEY + "INSERT INTO source VALUES (1, 10); TRUNCATE report;" + REBUILD + "DELETE FROM source");
+        }
+        assertRows("report", "1:10");
     }
 
     @Test
@@ -109,7 +140,9 @@ class DestructiveRetryTest extends TwoSessionFixture {
         interruptBeforeAppend(COPY);
         assertThatThrownBy(() -> client.execute(COPY + "TRUNCATE source")).hasMessageContaining("is incomplete");
         client.execute(COPY);
-        assertThatThrownBy(() -> client.execute(COPY + "TRUNCATE source")).hasMessageContaining("is complete");
+        assertThatThrownBy(() -> client.execute(COPY + "TRUNCATE source"))
+                .hasMessageContaining("is complete")
+                .hasMessageContaining("rows that it has not copied");
         client.execute("TRUNCATE source");
         assertRows("target", "1:10");
     }
