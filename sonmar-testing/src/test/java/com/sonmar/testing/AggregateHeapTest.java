@@ -54,6 +54,17 @@ class AggregateHeapTest {
     }
 
     @Test
+    void refusesAJsonTreeThatExceedsTheHeap() throws SQLException {
+        String query =
+                "SELECT jsonb_array_length(jsonb_agg(('[' || repeat('{},', 99) || '{}]')::jsonb)) FROM generate_series(1, %d) n";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.assertFails("53200", query.formatted(100_000));
+
+            assertThat(client.queryValue(query.formatted(10_000))).isEqualTo("10000");
+        }
+    }
+
+    @Test
     void ordersEscapesAndDeduplicatesJsonKeys() throws SQLException {
         assertThat(cluster.queryRows("""
                         SELECT jsonb_object_agg(k, v::jsonb ORDER BY n), jsonb_agg(v::jsonb ORDER BY n)

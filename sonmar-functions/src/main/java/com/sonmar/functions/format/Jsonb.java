@@ -17,7 +17,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +40,38 @@ public final class Jsonb {
     /** Numbers are stored without an exponent, so the 8 characters of 1e131071 become 131,072 digits. */
     private static final long MAX_EXPANDED_DIGIT_COUNT = 16 << 20;
 
+    private static final long MAX_TREE_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+    /** The estimated heap of one value, and of one member's key and entry, besides their characters. */
+    private static final int VALUE_BYTES = 56;
+
+    private static final int MEMBER_BYTES = 88;
+
+    /** What one call of {@link #parse} has allocated. */
+    private static final class TreeSize {
+        private long byteCount;
+        private long expandedDigitCount;
+
+        void addBytes(int addedBytes) {
+            byteCount += addedBytes;
+            if (byteCount > MAX_TREE_BYTES) {
+                throw SqlState.OUT_OF_MEMORY.toException(
+                        "a parsed jsonb value needs more than %d bytes; compute a smaller value, or give the node more heap",
+                        MAX_TREE_BYTES);
+            }
+        }
+
+        long addExpandedDigits(int addedCount) {
+            expandedDigitCount += addedCount;
+            return expandedDigitCount;
+        }
+    }
+
     private Jsonb() {}
 
     public static Object parse(String text) {
         try (JsonParser parser = FACTORY.createParser(text)) {
-            Object tree = readValue(parser, parser.nextToken(), new AtomicLong());
+            Object tree = readValue(parser, parser.nextToken(), new TreeSize());
             if (parser.nextToken() != null) {
                 throw new IOException("more than one JSON value");
             }
@@ -100,37 +126,36 @@ public final class Jsonb {
         };
     }
 
-    private static Object readValue(JsonParser parser, @Nullable JsonToken token, AtomicLong expandedDigitCount)
-            throws IOException {
+    private static Object readValue(JsonParser parser, @Nullable JsonToken token, TreeSize size) throws IOException {
+        size.addBytes(VALUE_BYTES);
         return switch (token) {
             case START_OBJECT -> {
                 Map<String, Object> members = createObject();
                 while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                    members.put(
-                            checkString(parser.currentName()),
-                            readValue(parser, parser.nextToken(), expandedDigitCount));
+                    size.addBytes(MEMBER_BYTES);
+                    members.put(checkString(parser.currentName()), readValue(parser, parser.nextToken(), size));
                 }
                 yield members;
             }
             case START_ARRAY -> {
                 List<Object> elements = new ArrayList<>();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(readValue(parser, parser.currentToken(), expandedDigitCount));
+                    elements.add(readValue(parser, parser.currentToken(), size));
                 }
                 yield elements;
             }
             case VALUE_STRING -> checkString(parser.getText());
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parseNumber(parser.getText(), expandedDigitCount);
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parseNumber(parser.getText(), size);
             case VALUE_TRUE, VALUE_FALSE -> token == JsonToken.VALUE_TRUE;
             case VALUE_NULL -> NULL;
             case null, default -> throw new IOException("unexpected token " + token);
         };
     }
 
-    private static BigDecimal parseNumber(String text, AtomicLong expandedDigitCount) {
+    private static BigDecimal parseNumber(String text, TreeSize size) {
         BigDecimal number = Numerics.parse(text);
         int addedCount = Math.max(number.precision(), number.scale()) - text.length();
-        if (addedCount > 0 && expandedDigitCount.addAndGet(addedCount) > MAX_EXPANDED_DIGIT_COUNT) {
+        if (addedCount > 0 && size.addExpandedDigits(addedCount) > MAX_EXPANDED_DIGIT_COUNT) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "jsonb value exceeds a limit: its exponents add more than %d digits", MAX_EXPANDED_DIGIT_COUNT);
         }
