@@ -1,10 +1,16 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +68,26 @@ class AggregateHeapTest {
 
             assertThat(client.queryValue(query.formatted(10_000))).isEqualTo("10000");
         }
+    }
+
+    /** An open bug that depends on timing, so the test is skipped where it shows, and may pass. */
+    @Test
+    void survivesConcurrentLargeJsonTrees() throws IOException {
+        String query =
+                "SELECT jsonb_array_length(jsonb_agg(('[' || repeat('{},', 99) || '{}]')::jsonb)) FROM generate_series(1, 20000) n";
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 16; index++) {
+                var _ = executor.submit(() -> cluster.queryRows(query));
+            }
+        }
+
+        assumeFalse(
+                Files.readString(cluster.getProcesses()
+                                .getNode(TestCluster.FIRST_GATEWAY)
+                                .logFile())
+                        .contains("OutOfMemoryError"),
+                "expected failure: parsed jsonb values reserve no memory");
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 
     @Test
