@@ -44,3 +44,16 @@ Three old ones were serial results, and two were neither.
 
 Two later changes of `ReevaluatedScanTest` have no second review. The upsert from `ORDER BY random() LIMIT 3` expects its source at the cut, instead of the serial result.
 `repeatsTheRowsOfAnUnspecifiedLimit` therefore resets its rows before each statement; its assertion is unchanged.
+
+## Refused retries
+
+`eccf9731` changed seven cases of `DestructiveCommitTest` from success to `0A000`. `37581ec6` extended the refusal, and did not edit that test. A model that wrote neither read the change.
+The cases expect the same rows, but are weaker about completion: a retried copy with destructive DDL need no longer succeed, even if no other session has written.
+
+| Test | Rows | No longer demanded |
+| --- | --- | --- |
+| `retriedPublicationKeepsItsTarget` | As strict: no row assertion changed. | That a retry with an unchanged source succeeds. Both retries now get `0A000`, so the case does not show that the second one's new row is detected. |
+| `retriedCopyWithDestructiveDdlIsRefused`, five cases | The target is checked after both retries, but no longer after the first attempt. Neither version checks the source, so these cases do not show that a refusal leaves it unchanged. | That the message can be repeated. Each retry now starts with `DROP TABLE IF EXISTS first_copy`, so it is not the same message, and a work table left by a refusal goes unnoticed. The sixth case, with `DELETE`, must still succeed. |
+| `interruptedMigrationIsCompletedByItsRemainingStatement` | Stricter: it also checks both columns after the refusal. | That the retry completes the migration. The client sends the remaining `DROP` itself. |
+
+Another model checked `5a96c728`'s change of `SchemaCommitTest.retryDoesNotTruncateRowsThatItsFirstAttemptHasNotCopied` from `40001` to `0A000`, and found it as strict.
