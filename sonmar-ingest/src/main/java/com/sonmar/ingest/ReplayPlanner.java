@@ -140,6 +140,10 @@ final class ReplayPlanner {
                 || Plans.containsNode(selection.node(), Plans::isVolatile)) {
             return relation.node();
         }
+        // A condition with a subquery on the table would compare the new row with its own version at the cut.
+        while (countScans(selection.node()) > 1) {
+            selection = selection.inputs().getFirst().relation();
+        }
         return joinOnKey(
                 JoinType.SEMI,
                 relation.node(),

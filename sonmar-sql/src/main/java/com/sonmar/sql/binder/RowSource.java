@@ -270,8 +270,19 @@ final class RowSource {
                         0, subquery.parameters().size())
                 .mapToObj(index -> new PlanNode.Binding(subquery.parameters().get(index), arguments.get(index)))
                 .toList();
-        return new SubqueryUse(
-                subquery.relation(), bindings, arguments.subList(bindings.size(), arguments.size()), guard);
+        List<Expression> operands =
+                Plans.rewriteAll(arguments.subList(bindings.size(), arguments.size()), this::projectVolatileOperand);
+        return new SubqueryUse(subquery.relation(), bindings, operands, guard);
+    }
+
+    /** Appends a volatile {@code operand} as a column, because a join condition evaluates it for each pair of rows. */
+    private Expression projectVolatileOperand(Expression operand) {
+        if (!FunctionResolver.isVolatile(operand)) {
+            return operand;
+        }
+        relation = relation.project(Stream.concat(relation.getColumns().stream(), Stream.of(operand))
+                .toList());
+        return relation.getColumns().getLast();
     }
 
     private Expression resolveSubquery(SubqueryKind kind, SubqueryUse use) {

@@ -71,6 +71,35 @@ class RandomValueTest {
                 .isEqualTo("6");
     }
 
+    /** Each condition is true for every value of {@code @}, a random digit. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "@ IN (SELECT generate_series(0, 9))",
+                "(id + @) % 10 IN (SELECT generate_series(0, 9))",
+                "(@ NOT IN (SELECT generate_series(0, 9))) IS FALSE",
+                "@ = ANY (SELECT generate_series(0, 9))",
+                "id < 0 OR (@, 1) IN (SELECT generate_series(0, 9), 1)",
+                "@ + id IN (SELECT digit + id FROM generate_series(0, 9) digit)"
+            })
+    void evaluatesTheOperandOfInOncePerRow(String condition) throws SQLException {
+        String table = "tokens_" + TABLE_COUNT.incrementAndGet();
+        String selection = " FROM " + table + " WHERE " + condition.replace("@", "floor(random() * 10)::int");
+        client.execute("CREATE TABLE " + table + " (id integer PRIMARY KEY)");
+        client.execute("INSERT INTO " + table + " SELECT generate_series(1, 100)");
+
+        assertThat(client.queryValue("SELECT count(*)" + selection)).isEqualTo("100");
+        assertThat(client.execute("DELETE" + selection)).isEqualTo(100);
+    }
+
+    @Test
+    void givesEachRowItsOwnOperandOfIn() throws SQLException {
+        assertThat(
+                        client.queryRows(
+                                "SELECT n FROM generate_series(1, 400) n WHERE floor(random() * 12)::int IN (SELECT id FROM sales)"))
+                .hasSizeBetween(100, 300);
+    }
+
     @Test
     void givesStatementsThatShareACutTheirOwnValues() throws SQLException {
         client.execute("CREATE TABLE samples (value double precision)");

@@ -156,6 +156,8 @@ class ReevaluatedScanTest extends TwoSessionFixture {
                 "WHERE (id, n) IN (SELECT id, n FROM target ORDER BY n LIMIT 2)",
                 "WHERE id = (SELECT id FROM target WHERE n < 50 ORDER BY n LIMIT 1)",
                 "WHERE id IN (SELECT id FROM target WHERE n < 50 ORDER BY random() LIMIT 2)",
+                "WHERE id = (SELECT id FROM target WHERE n < 50 AND n = (SELECT min(n) FROM target) LIMIT 1)",
+                "WHERE id = (SELECT id FROM target j WHERE NOT EXISTS (SELECT FROM target o WHERE o.id < j.id) AND n < 50 LIMIT 1)",
                 "FROM (SELECT id FROM target WHERE n < 50 LIMIT 2) g WHERE g.id = target.id"
             })
     void skipsALimitedRowThatNoLongerMatches(String selection) throws SQLException {
@@ -164,6 +166,23 @@ class ReevaluatedScanTest extends TwoSessionFixture {
         second.execute(CHANGE);
         first.assertFails("40001", "COMMIT");
         assertRows("target", "1:110 2:120 3:30");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n = (SELECT max(n) FROM target)",
+                "n = (SELECT max(n) FROM target o WHERE o.id % 2 = j.id % 2)",
+                "n IN (SELECT max(n) FROM target)",
+                "j.id % 2 = target.id % 2 AND j.n <= target.n AND j.id > 2"
+            })
+    void updatesALimitedRowThatStillMatches(String condition) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20), (3, 30)");
+        first.execute("BEGIN; UPDATE target SET n = n + 1 WHERE id = (SELECT id FROM target j WHERE " + condition
+                + " ORDER BY n DESC LIMIT 1)");
+        second.execute("UPDATE target SET n = n + 100 WHERE id = 3");
+        first.execute("COMMIT");
+        assertRows("target", "1:10 2:20 3:131");
     }
 
     @ParameterizedTest
@@ -216,6 +235,24 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     void repeatsARandomSampleOfAJoin() throws SQLException {
         first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 400) id");
         assertRepeatsSample("int", "UPDATE first_copy t SET n = 1 FROM source s WHERE s.id = t.id AND random() < 0.5");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a row beside NOT IN has another identity in a replay", withExceptions = SQLException.class)
+    void repeatsARandomSampleBesideNotIn() throws SQLException {
+        assertRepeatsSample(
+                "int", "UPDATE first_copy SET n = 1 WHERE random() < 0.5 AND id NOT IN (SELECT id FROM source)");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an upsert's source row has another identity in a replay",
+            withExceptions = SQLException.class)
+    void repeatsARandomSampleOfAnUpsert() throws SQLException {
+        assertRepeatsSample(
+                "int",
+                "INSERT INTO first_copy SELECT id, 0, floor(random() * 2) FROM first_copy"
+                        + " ON CONFLICT (id) DO UPDATE SET n = 1 WHERE excluded.m = 0");
     }
 
     private void assertRepeatsSample(String keyType, String write) throws SQLException {
