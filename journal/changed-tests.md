@@ -42,8 +42,9 @@ including edits of tests that were added in between. A verdict comes from readin
 A tester, which is a model, ran the five expectations of `WriteReevaluationTest` that `d26722f1` changed on PostgreSQL 15. All five new values are PostgreSQL's, and as strict.
 Three old ones were serial results, and two were neither.
 
-Two later changes of `ReevaluatedScanTest` have no second review. The upsert from `ORDER BY random() LIMIT 3` expects its source at the cut, instead of the serial result.
+Another model reviewed two later changes of `ReevaluatedScanTest`. The upsert from `ORDER BY random() LIMIT 3` expects its source at the cut, instead of the serial result.
 `repeatsTheRowsOfAnUnspecifiedLimit` therefore resets its rows before each statement; its assertion is unchanged.
+The first is as strict, and matches PostgreSQL. The second was less strict, so `upsertRereadsItsOwnRow` now has a case with `LIMIT` and no order.
 
 ## Refused retries
 

@@ -50,6 +50,7 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 "SELECT DISTINCT id, n + 1 FROM target",
+                "SELECT id, n + 1 FROM target LIMIT 3",
                 "SELECT s.id, coalesce(o.n, 0) + s.n FROM source s LEFT JOIN target o USING (id)",
                 "SELECT id, n + (SELECT max(n) FROM target o WHERE o.id = s.id) FROM source s",
                 "SELECT id, sum(n) FROM (SELECT * FROM target UNION ALL SELECT * FROM source) u GROUP BY id",
