@@ -52,3 +52,8 @@ gateways for the version was not built, since they may be unreachable too.
 
 `StoreOwnershipTest.nodeIsUnhealthyOnlyWhileAMarkerIsMissing` failed once under load: a backup succeeded after the test had deleted the first listed marker.
 From the code, two threads of a new node can both write markers, and only one set is recorded. The test now deletes a recorded marker.
+
+## A simulated import failed once
+
+`SystemScenarioTest.commitWithALostReplyIsNotRepeatedAfterAnImport` failed in one build, and passed alone and on about 800 other seeds. The import's error was not recorded.
+The probable cause is that both test JVMs wrote the same import files on first use, so one could rewrite a file that the other was importing. A file is now written once, under a lock.

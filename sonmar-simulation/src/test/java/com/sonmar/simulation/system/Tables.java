@@ -7,7 +7,9 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
 import com.sonmar.simulation.environment.ThreadedProcess;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,7 +90,16 @@ final class Tables {
                 LongVector.of(ids)));
         try {
             Path directory = Files.createDirectories(Path.of("target", "imports"));
-            return Files.write(directory.resolve(source + ".parquet"), writer.finishFile());
+            Path file = directory.resolve(source + ".parquet");
+            byte[] content = writer.finishFile();
+            // The test JVMs share the files, and an import fails if its file is rewritten meanwhile.
+            try (RandomAccessFile lockFile =
+                            new RandomAccessFile(directory.resolve("lock").toFile(), "rw");
+                    FileLock _ = lockFile.getChannel().lock()) {
+                return Files.exists(file) && Arrays.equals(Files.readAllBytes(file), content)
+                        ? file
+                        : Files.write(file, content);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
