@@ -28,6 +28,6 @@ The transaction that ends a session lists its ephemeral nodes, and a server writ
 | Raise the limit on reading | It only moves the failure. It is also done, for sessions that existing disks hold. |
 | **Persistent leases, valid while their session's one ephemeral node exists** | A commit checks two nodes, and readers remove ended leases. |
 
-## Not bounded
+## Catalog versions
 
-Each archive commit stores its table's whole entry, so the tree grows with columns times retained versions.
+Each archive commit stores its table's whole entry, so the tree grows with columns times retained versions, [up to a limit](bug-catalog-versions-fill-metadata-heap.md).

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The versioned catalog. Each change creates the next version.
  *
  * <p>Methods block unless they say otherwise. Without a metadata quorum they fail with SQLSTATE 58000 after {@code
- * metadata.request-timeout}; a change whose outcome is unknown fails with 40003.
+ * metadata.request-timeout}; a change whose outcome is unknown fails with 40003. One for which the metadata
+ * servers have no room fails with 53200.
  */
 public interface CatalogStore {
     /** Returns the latest version, with a linearizable read. */
@@ -48,6 +49,9 @@ public interface CatalogStore {
      * the latest catalog or throws; it is called again whenever another change commits first. It returns at least one.
      */
     Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits);
+
+    /** Throws the SQLSTATE 53200 that {@link #editCatalog} would give now for {@code edits}. */
+    void checkRoom(List<CatalogEdit> edits);
 
     /** Sets a table's flag, which is not a content change, and returns the new catalog. */
     Catalog setTieringPaused(long tableId, boolean paused);

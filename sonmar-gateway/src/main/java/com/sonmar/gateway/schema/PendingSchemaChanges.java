@@ -244,7 +244,7 @@ public final class PendingSchemaChanges {
 
     /** Throws the error that a commit of all steps would give now, for a transaction that has writes, or destroys what it has read. */
     public void checkChanges() {
-        createEdits(steps, store.readLatest(), true, Suppliers.memoize(this::readEndPositions));
+        store.checkRoom(createEdits(steps, store.readLatest(), true, Suppliers.memoize(this::readEndPositions)));
     }
 
     /** Applies the first {@code stepCount} steps atomically, and returns when every gateway's next cut shows them. */

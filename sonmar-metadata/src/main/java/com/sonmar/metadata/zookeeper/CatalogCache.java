@@ -149,7 +149,7 @@ final class CatalogCache {
 
     private static NavigableMap<Long, CatalogChange> readChanges(ZooKeeper zooKeeper, Collection<Long> versions)
             throws KeeperException, InterruptedException {
-        return new TreeMap<>(ZooKeeperSession.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
+        return new TreeMap<>(ZooKeeperSession.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange::decode));
     }
 
     private void publish(CatalogHistory newHistory) {

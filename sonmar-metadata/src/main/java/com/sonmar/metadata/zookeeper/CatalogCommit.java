@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogCommit {
     private final long commitId = ThreadLocalRandom.current().nextLong();
     private final CatalogCache cache;
+    private final CatalogQuota quota;
     private final Function<Catalog, List<CatalogEdit>> createEdits;
     private final boolean isContentChange;
     private final List<Op> conditions;
@@ -56,10 +57,12 @@ final class CatalogCommit {
      */
     CatalogCommit(
             CatalogCache cache,
+            CatalogQuota quota,
             Function<Catalog, List<CatalogEdit>> createEdits,
             boolean isContentChange,
             List<Op> conditions) {
         this.cache = cache;
+        this.quota = quota;
         this.createEdits = createEdits;
         this.isContentChange = isContentChange;
         this.conditions = conditions;
@@ -109,6 +112,7 @@ final class CatalogCommit {
         }
         List<Op> operations = new ArrayList<>();
         List<Op> loggedChanges = new ArrayList<>();
+        List<CatalogChange> changes = new ArrayList<>();
         VersionCounter counter = VersionCounter.readAtVersion(zooKeeper, latest.getVersion());
         CatalogHistory proposed = history;
         for (CatalogEdit edit : createEdits.apply(latest)) {
@@ -117,7 +121,8 @@ final class CatalogCommit {
                     new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
             operations.addAll(counter.incrementVersion());
             String path = Znodes.getPath(Znodes.CATALOG, version);
-            operations.add(Znodes.createPersistent(path, Znodes.encodeCompressed(change)));
+            operations.add(Znodes.createPersistent(path, change.encode()));
+            changes.add(change);
             if (isContentChange) {
                 loggedChanges.add(Znodes.createPersistent(path, Znodes.encode(change)));
             }
@@ -131,6 +136,8 @@ final class CatalogCommit {
         Znodes.checkTransactionSize(operations);
         // The log's copy of a content change is not compressed.
         Znodes.checkTransactionSize(loggedChanges);
+        // Only the commit of a snapshot has a lease.
+        quota.checkRoom(zooKeeper, history, changes, !isContentChange || !conditions.isEmpty());
         CatalogHistory earlierAttempt = unconfirmed;
         unconfirmed = proposed;
         unconfirmedVersion = latest.getVersion() + 1;

@@ -112,6 +112,8 @@ final class EmbeddedPeer implements AutoCloseable {
                         "zookeeper.nio.numWorkerThreads", "4",
                         "zookeeper.commitProcessor.numWorkerThreads", "2")
                 .forEach(System::setProperty);
+        // The cache would hold a second copy of 400 values of any size.
+        System.setProperty("zookeeper.maxResponseCacheSize", "0");
         // A leader that once caught up by snapshot has a gap in its log files, and would pass it on to a lagging
         // follower unnoticed. This makes it send a snapshot instead. See journal/fault-testing.md.
         System.setProperty("zookeeper.snapshotSizeFactor", "-1");

@@ -82,6 +82,9 @@ public final class MetadataServer implements AutoCloseable {
         this.disk = new PeerDisk(dataDirectory);
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
+        rpcServer.register(
+                ServerHeaps.GET_HEAP_BYTES,
+                _ -> CompletableFuture.completedFuture(Runtime.getRuntime().maxMemory()));
         DatabaseTransfer.registerHandlers(rpcServer, disk.getDatabaseDirectory());
         rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
         ClusterClock clock = new ClusterClock(ensemble.servers(), rpcClient, InstantSource.system());

@@ -8,14 +8,13 @@ import java.util.function.Consumer;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
 
 /** A running peer's database, which reports when its digest differs from the leader's. ZooKeeper itself only logs that. */
-final class VerifiedDatabase extends ZKDatabase {
+final class VerifiedDatabase extends BoundedDatabase {
     /**
      * A leader's snapshot may hold some of the transactions that follow it, so the digests differ until all of those are
      * applied. The peer has received them by the end of its synchronization, which has a shorter limit than this. It must

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.zookeeper.Op;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,13 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     private final ZooKeeperSession session;
     private final CatalogCache cache;
+    private final CatalogQuota quota;
 
-    ZooKeeperCatalogStore(ZooKeeperSession session) {
+    /** {@code heapBytes} returns the smallest heap of a metadata server. */
+    ZooKeeperCatalogStore(ZooKeeperSession session, LongSupplier heapBytes) {
         this.session = session;
         this.cache = new CatalogCache(session);
+        this.quota = new CatalogQuota(cache, heapBytes);
     }
 
     @Override
@@ -88,13 +92,23 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits) {
-        return new CatalogCommit(cache, createEdits, true, List.of()).execute(session);
+        return new CatalogCommit(cache, quota, createEdits, true, List.of()).execute(session);
+    }
+
+    @Override
+    public void checkRoom(List<CatalogEdit> edits) {
+        List<CatalogChange> changes =
+                edits.stream().map(edit -> new CatalogChange(0, 0, edit)).toList();
+        session.runUpdate(
+                "check the catalog's size",
+                zooKeeper -> quota.checkRoom(zooKeeper, cache.getHistory(), changes, false));
     }
 
     @Override
     public Catalog setTieringPaused(long tableId, boolean paused) {
         return new CatalogCommit(
                         cache,
+                        quota,
                         catalog -> List.of(
                                 CatalogEdit.forTable(catalog.getTable(tableId).withTieringPaused(paused))),
                         false,
@@ -129,7 +143,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         List<Op> leaseChecks = ZooKeeperTaskLeases.createChecks(lease.getId());
         try {
             return new CommitOutcome.Committed(
-                    new CatalogCommit(cache, createEdits, isContentChange, leaseChecks).execute(session));
+                    new CatalogCommit(cache, quota, createEdits, isContentChange, leaseChecks).execute(session));
         } catch (RefusedException e) {
             return new CommitOutcome.Refused(e.getReason());
         } catch (SonmarException e) {
@@ -170,7 +184,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
             }
             return List.of(CatalogEdit.forObject(new IdleTables(groups)));
         };
-        return new CatalogCommit(cache, createEdits, false, List.of()).execute(session);
+        return new CatalogCommit(cache, quota, createEdits, false, List.of()).execute(session);
     }
 
     @Override

@@ -59,7 +59,8 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         if (self.role().hasLogState()) {
             session.setSessionCheck(binding::checkSession);
         }
-        catalogStore = new ZooKeeperCatalogStore(session);
+        catalogStore = new ZooKeeperCatalogStore(
+                session, new ServerHeaps(settings.get(MetadataSettings.SERVERS), rpcClient)::getMinHeapBytes);
         membership = new ZooKeeperMembership(session);
         clock = Suppliers.memoize(
                 () -> new ClusterClock(settings.get(MetadataSettings.SERVERS), rpcClient, InstantSource.system())

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * write after a lost reply reports a conflict with itself; {@link #run} repeats a whole read-modify-write instead.
  */
 final class ZooKeeperSession implements AutoCloseable {
+    private static final int READ_BATCH_BYTES = 1 << 20;
+
+    /** The size that a batch of reads assumes for a value, until it has seen a larger one. */
+    private static final int INITIAL_VALUE_BYTES = 16 << 10;
+
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     /** The default of 1 MB fails the listing of about 100,000 catalog versions, without which none can be removed. */
     private static final int MAX_REPLY_BYTES = 256 << 20;
@@ -99,6 +105,30 @@ final class ZooKeeperSession implements AutoCloseable {
     /** Reads children of {@code parent} in one pipeline, and throws {@code NoNodeException} if one is missing. */
     static <K, V> Map<K, V> readChildren(ZooKeeper zooKeeper, String parent, Collection<K> names, Class<V> type)
             throws KeeperException, InterruptedException {
+        return readChildren(zooKeeper, parent, names, (byte[] data) -> Znodes.decode(data, type));
+    }
+
+    /** Reads in batches, because the server buffers each reply that the client has not yet received. */
+    static <K, V> Map<K, V> readChildren(
+            ZooKeeper zooKeeper, String parent, Collection<K> names, Function<byte[], V> decoder)
+            throws KeeperException, InterruptedException {
+        List<K> orderedNames = List.copyOf(names);
+        Map<K, V> decoded = new HashMap<>();
+        int maxValueBytes = INITIAL_VALUE_BYTES;
+        for (int start = 0; start < orderedNames.size(); ) {
+            int end = Math.min(orderedNames.size(), start + Math.max(1, READ_BATCH_BYTES / maxValueBytes));
+            for (Map.Entry<K, byte[]> value : readValues(zooKeeper, parent, orderedNames.subList(start, end))
+                    .entrySet()) {
+                maxValueBytes = Math.max(maxValueBytes, value.getValue().length);
+                decoded.put(value.getKey(), decoder.apply(value.getValue()));
+            }
+            start = end;
+        }
+        return decoded;
+    }
+
+    private static <K> Map<K, byte[]> readValues(ZooKeeper zooKeeper, String parent, List<K> names)
+            throws KeeperException, InterruptedException {
         Map<K, byte[]> values = new ConcurrentHashMap<>();
         Queue<KeeperException> failures = new ConcurrentLinkedQueue<>();
         CountDownLatch replies = new CountDownLatch(names.size());
@@ -120,9 +150,7 @@ final class ZooKeeperSession implements AutoCloseable {
         if (!failures.isEmpty()) {
             throw failures.remove();
         }
-        Map<K, V> decoded = new HashMap<>();
-        values.forEach((name, data) -> decoded.put(name, Znodes.decode(data, type)));
-        return decoded;
+        return values;
     }
 
     /** Runs {@code operation}, and again after a conflict or a lost connection, until the request timeout. */

@@ -3,6 +3,9 @@ package com.sonmar.metadata.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -13,6 +16,7 @@ import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.metadata.WriteLocks;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -23,11 +27,12 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A long history behind an old pin stays within ZooKeeper's size limits for a node, a request and a reply. */
 class CatalogGrowthTest extends SingleServerTest {
     private static final int COMMIT_COUNT = 10_000;
+
+    private static final long HEAP_BYTES = 16 << 20;
 
     private static final int MAX_ZNODE_BYTES = 4096;
     /** All but the last version of a batch share one transaction, since each transaction waits for two fsyncs. */
@@ -109,11 +114,77 @@ class CatalogGrowthTest extends SingleServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each catalog version stores its table's whole definition",
-            withExceptions = AssertionError.class)
-    void sizeOfAVersionIsIndependentOfUnchangedColumns() throws Exception {
-        assertThat(getStoredBytes(createAndTruncateWideTable() + 1)).isLessThan(2048);
+    void refusesLargeChangesBeforeSmallOnesAndTiering() {
+        ZooKeeperMetadataClient client =
+                ensemble.connect(TestEnsemble.createMember("tiering"), Map.of("cut.retention", "0"));
+        CatalogStore store = new ZooKeeperCatalogStore(client.getSession(), () -> HEAP_BYTES);
+        TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
+        long droppedId = createTable(client, "dropped");
+        long tableId = store.createTable(
+                        new TableDefinition(0, "wide", createWideColumns(), List.of(), 4, List.of(), null), POSITIONS)
+                .getVersion();
+        Runnable largeChange = () -> store.editCatalog(_ -> List.of(createComment(tableId, 400_000)));
+        Runnable smallChange = () -> store.editCatalog(_ -> List.of(createComment(tableId, 30_000)));
+        Runnable tiering = () -> {
+            TableEntry table = store.readLatest().getTable(tableId);
+            assertThat(store.commitArchive(
+                            tableId,
+                            _ -> true,
+                            table.archive(),
+                            createPointer(table.getSnapshotId() + 1),
+                            lease,
+                            false))
+                    .isInstanceOf(CommitOutcome.Committed.class);
+        };
+
+        assertThat(repeatUntilRefused(store, largeChange)).isBetween(15, 21);
+        assertThat(repeatUntilRefused(store, smallChange)).isGreaterThan(50);
+        assertThat(repeatUntilRefused(store, tiering)).isGreaterThan(30);
+        new WriteLocks(store).addLocks(List.of(droppedId));
+        store.dropTable(droppedId);
+
+        CatalogStore expiry = client.getCatalogStore();
+        client.getPinRegistry().advanceHorizon();
+        store.readLatest();
+        expiry.readHistory().forEach(expiry::removeExpired);
+        largeChange.run();
+        tiering.run();
+    }
+
+    /** These tables take little room in ZooKeeper, and far more in each reader. */
+    @Test
+    void countsDecodedColumns() {
+        CatalogStore store =
+                new ZooKeeperCatalogStore(ensemble.connect("gateway").getSession(), () -> HEAP_BYTES);
+
+        int tableCount = repeatUntilRefused(store, () -> {
+            String name = "wide_" + store.readLatest().getVersion();
+            List<Column> columns = IntStream.rangeClosed(1, 1600)
+                    .mapToObj(id -> new Column(id, name + "_" + id, DataType.BIGINT, true))
+                    .toList();
+            store.createTable(new TableDefinition(0, name, columns, List.of(), 4, List.of(), null), POSITIONS);
+        });
+
+        assertThat(tableCount).isBetween(40, 60);
+    }
+
+    /** Returns how often {@code change} succeeded. */
+    private static int repeatUntilRefused(CatalogStore store, Runnable change) {
+        for (int changeCount = 0; changeCount < 500; changeCount++) {
+            long version = store.readLatest().getVersion();
+            try {
+                change.run();
+            } catch (SonmarException e) {
+                assertThat(e.getState()).isEqualTo(SqlState.OUT_OF_MEMORY);
+                assertThat(store.readLatest().getVersion()).isEqualTo(version);
+                return changeCount;
+            }
+        }
+        throw new AssertionError("no change was refused");
+    }
+
+    private static CatalogEdit createComment(long tableId, int length) {
+        return CatalogEdit.forObject(new CatalogObject.Comments(tableId, Map.of(0, "x".repeat(length))));
     }
 
     private long createAndTruncateWideTable() throws Exception {
