@@ -99,3 +99,15 @@ SELECT count(DISTINCT (SELECT sum(random()) FROM generate_series(g, g + 2))) FRO
 SELECT count(DISTINCT (SELECT random() + x)) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t;
 SELECT count(*), count(DISTINCT r) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t, LATERAL (SELECT random() AS r FROM generate_series(x, 2)) s;
 SELECT count(*) FROM (SELECT (SELECT name FROM stores), (SELECT max(amount) FROM stores) FROM events) t
+SELECT event_id, (SELECT s.n AS channel FROM generate_series(1, 3) s (n) ORDER BY channel COLLATE "C" DESC, s.n LIMIT 1) FROM events
+SELECT event_id, (SELECT count(*) AS channel FROM generate_series(1, 3) GROUP BY channel COLLATE "C") FROM events
+SELECT DISTINCT ON ((SELECT count(*) FROM events o WHERE o.store_id = e.store_id)) event_id FROM events e ORDER BY (SELECT count(*) FROM events o WHERE o.store_id = e.store_id), event_id
+SELECT DISTINCT ON ((SELECT 1 + 1)) event_id FROM events ORDER BY (SELECT 1 + 1), event_id
+SELECT DISTINCT (SELECT max(o.event_id) FROM events o WHERE o.store_id = e.store_id) FROM events e ORDER BY (SELECT max(o.event_id) FROM events o WHERE o.store_id = e.store_id)
+SELECT store_id, store_id IN (SELECT 1), count(*) FROM events GROUP BY ROLLUP (store_id, store_id IN (SELECT 1))
+SELECT store_id IN (SELECT 1), grouping(store_id IN (SELECT 1)), count(*) FROM events GROUP BY CUBE (store_id IN (SELECT 1))
+SELECT (SELECT (SELECT n + e.store_id) FROM generate_series(2, 2) n), count(*) FROM events e GROUP BY (SELECT (SELECT n + e.store_id) FROM generate_series(2, 2) n)
+SELECT store_id, (WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 3) SELECT sum(n) FROM r) FROM events GROUP BY ROLLUP (store_id, (WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < 3) SELECT sum(n) FROM r))
+SELECT (SELECT a + 1), (SELECT b + 1), (SELECT a - b), (SELECT b - a), (SELECT (SELECT a + 1) + (SELECT n + 1) FROM generate_series(5, 5) n) FROM (VALUES (1, 20), (3, 40)) v (a, b)
+SELECT CASE WHEN a > 0 THEN (SELECT 6 / a) END, CASE WHEN a < 0 THEN (SELECT 6 / a) END FROM (VALUES (-1), (0), (2)) v (a)
+SELECT (SELECT a + 1), sum((SELECT a + 1)), rank() OVER (ORDER BY (SELECT a + 1)) FROM (VALUES (1), (1), (2), (3)) v (a) WHERE (SELECT a + 1) < 4 GROUP BY a HAVING (SELECT a + 1) > 0

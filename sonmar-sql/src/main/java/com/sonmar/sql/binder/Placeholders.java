@@ -41,7 +41,26 @@ final class Placeholders {
      * and then the operands of IN. {@code label} is the name of the first column.
      */
     record Subquery(SubqueryKind kind, Relation relation, List<Expression> parameters, String label)
-            implements Placeholder {}
+            implements Placeholder {
+        /** Copies of one subquery are equal, so that a key of GROUP BY, DISTINCT ON or ORDER BY matches its copy in another clause. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Subquery subquery && createKey().equals(subquery.createKey());
+        }
+
+        @Override
+        public int hashCode() {
+            return createKey().hashCode();
+        }
+
+        private List<Object> createKey() {
+            return List.of(
+                    kind,
+                    label,
+                    parameters.size(),
+                    SubqueryNormalizer.normalizePlan(relation.getUnoptimizedPlan(), parameters));
+        }
+    }
 
     /** The placeholder's arguments start with the partition keys and the order keys. {@code call} reads them as columns. */
     record WindowFunction(WindowCall call, int partitionKeyCount, List<SortKey> order) implements Placeholder {

@@ -163,16 +163,24 @@ final class SelectBinder {
 
     /** In ORDER BY, a label hides an input column of the same name, unless COLLATE follows. */
     private Expression bindSortKey(String construct, ExpressionNode node) {
-        boolean isInputColumn = node instanceof ColumnName column
+        return bindKey(
+                Clause.ORDER_BY, node, isCollatedColumn(node) ? SelectList.NOT_FOUND : list.findIndex(construct, node));
+    }
+
+    /** With COLLATE a name is an expression, which also reads the columns of the enclosing queries. */
+    private boolean isCollatedColumn(ExpressionNode node) {
+        return node instanceof ColumnName column
                 && column.isCollated()
-                && from.scope().findField(column) != null;
-        return bindKey(Clause.ORDER_BY, node, isInputColumn ? SelectList.NOT_FOUND : list.findIndex(construct, node));
+                && Stream.concat(
+                                Stream.of(from.scope()),
+                                binder.getEnvironment().correlations().stream().map(Correlation::getScope))
+                        .anyMatch(scope -> scope.findField(column) != null);
     }
 
     /** In GROUP BY, an input column hides a label of the same name. */
     private Expression bindGroupKey(ExpressionNode node) {
-        boolean isInputColumn =
-                node instanceof ColumnName column && from.scope().findField(column) != null;
+        boolean isInputColumn = isCollatedColumn(node)
+                || (node instanceof ColumnName column && from.scope().findField(column) != null);
         Expression key =
                 bindKey(Clause.GROUP_BY, node, isInputColumn ? SelectList.NOT_FOUND : list.findIndex("GROUP BY", node));
         if (placeholders.contains(key, Placeholders.WindowFunction.class)) {
