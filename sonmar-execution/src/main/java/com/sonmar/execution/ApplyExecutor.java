@@ -2,6 +2,7 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a subquery once for each distinct value of its outer references, and joins the results to its input. */
@@ -163,9 +165,22 @@ final class ApplyExecutor {
         return plans.executeNode(node.joinType().outputsPairs() ? new PlanNode.Project(join, outputs) : join);
     }
 
-    /** A subquery that calls {@code random()} runs for each input row, which another such call tells from the equal ones. */
+    /** A subquery that calls {@code random()} runs for each input row, which the bindings or another such call tell from the equal ones. */
     private List<Expression> findRowTags() {
-        return RandomCalls.findCall(node.subquery()).stream().toList();
+        return node.bindings().stream().anyMatch(binding -> OuterReferences.isIdentity(binding.parameter()))
+                ? List.of()
+                : RandomCalls.findCall(node.subquery()).stream().toList();
+    }
+
+    /** Returns the value that the calls of {@code random()} hash in the run for each domain row. */
+    private static long[] getRunIndexes(Batch domain, List<PlanNode.Binding> bindings) {
+        List<Vector> identity = bindings.stream()
+                .filter(binding -> OuterReferences.isIdentity(binding.parameter()))
+                .map(binding -> domain.getColumn(((Expression.ColumnReference) binding.value()).index()))
+                .toList();
+        return identity.isEmpty()
+                ? LongStream.range(0, domain.rowCount()).toArray()
+                : VectorHashes.hashRows(identity, domain.rowCount());
     }
 
     /** Returns a plan that outputs the domain's columns and then the subquery's. */
@@ -185,11 +200,12 @@ final class ApplyExecutor {
             return decorrelator.decorrelate(subquery);
         }
         List<DataType> types = Lists.concatenate(domainTypes, subquery.getOutputTypes());
+        long[] runIndexes = getRunIndexes(domain, bindings);
         List<Batch> results = Lists.mapConcurrently(
                 IntStream.range(0, domain.rowCount()).boxed().toList(), row -> {
                     List<Expression> constants = toConstants(domain, domainTypes, row);
                     PlanNode bound = Plans.rewriteExpressions(
-                            RandomCalls.bindRunIndex(subquery, decorrelator::isCorrelated, row),
+                            RandomCalls.bindRunIndex(subquery, decorrelator::isCorrelated, runIndexes[row]),
                             expression -> Expressions.rewrite(
                                     expression,
                                     part -> OuterReferences.isOuterReference(part)

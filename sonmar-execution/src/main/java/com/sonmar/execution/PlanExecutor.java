@@ -160,10 +160,17 @@ public final class PlanExecutor {
             case PlanNode.Join join -> {
                 List<PipelineRelation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
                 JoinExecutor executor = new JoinExecutor(runner, aggregateExecutor, context, 0);
-                yield randomCalls.hasCalls()
-                        ? executor.executeJoinWithOrderKeys(
-                                join.joinType(), sides.getFirst(), sides.getLast(), join.condition())
-                        : executor.executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
+                if (!randomCalls.hasCalls()) {
+                    yield executor.executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
+                }
+                PipelineRelation joined = executor.executeJoinWithOrderKeys(
+                        join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
+                // Without the constant first key, a join that only filters keeps the row identities, as a replay
+                // requires.
+                yield join.joinType().outputsPairs()
+                        ? joined
+                        : joined.mapBranches(branch -> branch.withOrder(
+                                branch.order().subList(1, branch.order().size())));
             }
         };
     }

@@ -38,13 +38,30 @@ public final class RandomCalls {
         });
     }
 
-    /** Passes further arguments to each call in {@code expression}. It calls {@code arguments} only if there is one. */
+    /** Passes further arguments to each unsealed call in {@code expression}. It calls {@code arguments} only if there is one. */
     public static Expression bindArguments(Expression expression, Supplier<List<Expression>> arguments) {
         return Expressions.rewrite(
                 expression,
-                node -> node instanceof Expression.Call call && call.function().equals(FUNCTION)
+                node -> node instanceof Expression.Call call && isUnsealed(call)
                         ? appendArguments(call, arguments.get())
                         : node);
+    }
+
+    /** Makes the unsealed calls in {@code expression} hash {@code identity} in place of the executor's row identity. */
+    public static Expression bindIdentity(Expression expression, List<Expression> identity) {
+        return sealCalls(bindArguments(expression, () -> identity));
+    }
+
+    /** Returns a hash of the executor's row identity. */
+    public static Expression createRowTag() {
+        return new Expression.Call(
+                FUNCTION, List.of(new Expression.Constant(Value.ofBigint(Long.MIN_VALUE))), DataType.DOUBLE);
+    }
+
+    public static boolean containsCall(Expression expression) {
+        return Expressions.anyMatch(
+                expression,
+                node -> node instanceof Expression.Call call && call.function().equals(FUNCTION));
     }
 
     /**
@@ -99,7 +116,7 @@ public final class RandomCalls {
     }
 
     /** Makes {@link #bindExpression} leave the calls in {@code expression} with the arguments that they have. */
-    public static Expression sealCalls(Expression expression) {
+    static Expression sealCalls(Expression expression) {
         return bindArguments(expression, () -> List.of(SEAL));
     }
 
@@ -111,44 +128,55 @@ public final class RandomCalls {
     static Expression bindExpression(Expression expression, List<Expression> columns, List<OrderKey> order) {
         return Expressions.rewrite(expression, node -> switch (node) {
             case Expression.ColumnReference column -> columns.get(column.index());
-            case Expression.Call call
-            when call.function().equals(FUNCTION) && !call.arguments().contains(SEAL) ->
-                appendArguments(call, getIdentity(order));
+            case Expression.Call call when isUnsealed(call) -> appendArguments(call, getIdentity(order));
             default -> node;
         });
     }
 
     /**
      * Prepares one of several runs of {@code plan}, whose rows have the same identities each time. Passes {@code runIndex} to the calls in
-     * the nodes that satisfy {@code isRepeated}, and in their correlated subqueries. Other nodes, such as a WITH query, keep their values.
+     * the nodes that satisfy {@code isRepeated}, and in their correlated subqueries and recursive steps. Other nodes, such as a WITH query, keep their values.
      */
     static PlanNode bindRunIndex(PlanNode plan, Predicate<PlanNode> isRepeated, long runIndex) {
-        Predicate<PlanNode> isInputRepeated = plan instanceof PlanNode.Apply apply
-                ? input -> isRepeated.test(OuterReferences.readsAny(input, apply.bindings()) ? apply : input)
-                : isRepeated;
+        Predicate<PlanNode> isInputRepeated = switch (plan) {
+            case PlanNode.Apply apply ->
+                input -> isRepeated.test(OuterReferences.readsAny(input, apply.bindings()) ? apply : input);
+            case PlanNode.Recursion recursion ->
+                input -> isRepeated.test(
+                        Plans.containsNode(
+                                        input,
+                                        node -> node instanceof PlanNode.WorkingTable table
+                                                && table.id() == recursion.id())
+                                ? recursion
+                                : input);
+            default -> isRepeated;
+        };
         return Plans.rewriteNode(
                 plan,
                 input -> bindRunIndex(input, isInputRepeated, runIndex),
                 expression -> Expressions.rewrite(
                         expression,
-                        node -> node instanceof Expression.Call call
-                                        && call.function().equals(FUNCTION)
-                                        && isRepeated.test(plan)
+                        node -> node instanceof Expression.Call call && isUnsealed(call) && isRepeated.test(plan)
                                 ? appendArguments(call, List.of(new Expression.Constant(Value.ofBigint(runIndex))))
                                 : node));
     }
 
+    /** Returns the first unsealed call. */
     static Optional<Expression> findCall(PlanNode plan) {
         List<Expression> calls = new ArrayList<>();
         Plans.rewriteExpressions(
                 plan,
                 expression -> Expressions.rewrite(expression, node -> {
-                    if (node instanceof Expression.Call call && call.function().equals(FUNCTION)) {
+                    if (node instanceof Expression.Call call && isUnsealed(call)) {
                         calls.add(call);
                     }
                     return node;
                 }));
         return calls.stream().findFirst();
+    }
+
+    private static boolean isUnsealed(Expression.Call call) {
+        return call.function().equals(FUNCTION) && !call.arguments().contains(SEAL);
     }
 
     private static List<Expression> getIdentity(List<OrderKey> order) {

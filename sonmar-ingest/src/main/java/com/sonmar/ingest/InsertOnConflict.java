@@ -47,7 +47,9 @@ final class InsertOnConflict implements KeyedStatement {
     InsertOnConflict(
             TableDefinition table, PlanNode source, ConflictAction action, WriteMemoryPool.Reservation memory) {
         this.table = table;
-        this.source = source;
+        this.source = updatesFromOwnTable(table, source, action)
+                ? RandomCallBinder.bindProposedRows(source, table.primaryKey())
+                : source;
         this.action = action;
         this.memory = memory;
     }

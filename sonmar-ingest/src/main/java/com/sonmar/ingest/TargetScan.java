@@ -11,7 +11,6 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.GivenRows;
-import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -38,36 +37,6 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
             leaf = Plans.getInputs(leaf).getFirst();
         }
         return new TargetScan(plan, (PlanNode.Scan) leaf);
-    }
-
-    /** Makes {@code random()} depend only on the target's key, so that a replay repeats it, if each call runs once per target row. */
-    TargetScan bindRandomCalls() {
-        if (!Plans.containsNode(plan, Plans::isVolatile)
-                || !drawsOncePerRow(plan instanceof PlanNode.Project project ? project.input() : plan)) {
-            return this;
-        }
-        List<Expression> columns = Plans.getColumns(scan);
-        List<Expression> key = scan.table().primaryKey().stream()
-                .map(column -> columns.get(scan.columns().indexOf(column)))
-                .toList();
-        return new TargetScan(
-                Plans.rewriteExpressions(
-                        plan, expression -> RandomCalls.sealCalls(RandomCalls.bindArguments(expression, () -> key))),
-                scan);
-    }
-
-    /** Returns whether {@code node} outputs each target row at most once, in its first columns, and has no volatile subquery. */
-    private static boolean drawsOncePerRow(PlanNode node) {
-        boolean passesRows = switch (node) {
-            case PlanNode.Scan _, PlanNode.Filter _ -> true;
-            case PlanNode.Join join -> !ReplayPlanner.repeatsRows(join.joinType()) && !Plans.isVolatile(node);
-            case PlanNode.Apply apply -> !ReplayPlanner.repeatsRows(apply.joinType()) && !Plans.isVolatile(node);
-            default -> false;
-        };
-        List<PlanNode> inputs = Plans.getInputs(node);
-        return passesRows
-                && inputs.stream().limit(1).allMatch(TargetScan::drawsOncePerRow)
-                && inputs.stream().skip(1).noneMatch(input -> Plans.containsNode(input, Plans::isVolatile));
     }
 
     boolean readsHiddenColumns() {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** UPDATE or DELETE, whose plan finds the rows. */
@@ -42,8 +43,10 @@ final class UpdateOrDelete implements KeyedStatement {
                     "cannot %s table \"%s\": it is append-only, because it has no primary key",
                     deletes ? "delete from" : "update", table.name());
         }
-        target = TargetScan.findScan(source).bindRandomCalls();
-        this.source = target.plan();
+        this.source = RandomCallBinder.bindChanges(
+                source,
+                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey());
+        target = TargetScan.findScan(this.source);
     }
 
     @Override

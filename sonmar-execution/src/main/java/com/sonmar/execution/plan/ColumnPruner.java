@@ -105,12 +105,22 @@ public final class ColumnPruner {
     private static Pruned pruneInput(PlanNode node, BitSet required) {
         PlanNode input = Plans.getInputs(node).getFirst();
         // Removing an unused operator would change the row identities that random() hashes.
-        boolean keepsAll = Plans.isVolatile(node) && Plans.containsNode(input, ColumnPruner::isRemovable);
+        // Removing the last outer reference would give all outer rows the same values.
+        boolean keepsAll = Plans.isVolatile(node)
+                && Plans.containsNode(input, part -> isRemovable(part) || outputsOuterReference(part));
         return pruneNode(
                 input,
                 keepsAll
                         ? createRange(0, input.getOutputTypes().size())
                         : addColumns(required, Plans.getExpressions(node)));
+    }
+
+    private static boolean outputsOuterReference(PlanNode node) {
+        return (node instanceof PlanNode.Project
+                        || node instanceof PlanNode.Values
+                        || node instanceof PlanNode.Aggregate)
+                && Plans.getExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.anyMatch(expression, OuterReferences::isOuterReference));
     }
 
     private static boolean isRemovable(PlanNode node) {

@@ -265,14 +265,14 @@ final class RowSource {
 
     private SubqueryUse prepareSubquery(Subquery subquery, Expression call, Expression guard) {
         List<Expression> arguments = Plans.rewriteAll(
-                Expressions.getChildren(call), argument -> applyGuard(guard, resolve(argument, guard)));
+                Expressions.getChildren(call),
+                argument -> projectVolatileOperand(applyGuard(guard, resolve(argument, guard))));
         List<PlanNode.Binding> bindings = IntStream.range(
                         0, subquery.parameters().size())
                 .mapToObj(index -> new PlanNode.Binding(subquery.parameters().get(index), arguments.get(index)))
                 .toList();
-        List<Expression> operands =
-                Plans.rewriteAll(arguments.subList(bindings.size(), arguments.size()), this::projectVolatileOperand);
-        return new SubqueryUse(subquery.relation(), bindings, operands, guard);
+        return new SubqueryUse(
+                subquery.relation(), bindings, arguments.subList(bindings.size(), arguments.size()), guard);
     }
 
     /** Appends a volatile {@code operand} as a column, because a join condition evaluates it for each pair of rows. */

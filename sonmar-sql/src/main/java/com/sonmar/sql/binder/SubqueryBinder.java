@@ -9,6 +9,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.JsonbSortKey;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Subquery;
 import com.sonmar.sql.binder.Placeholders.SubqueryKind;
@@ -135,7 +136,10 @@ final class SubqueryBinder {
 
     private List<Expression> toOuterReferences(List<Expression> operands) {
         return Plans.rewriteAll(
-                operands, operand -> FunctionBinder.isConstant(operand) ? operand : correlation.addReference(operand));
+                operands,
+                operand -> FunctionBinder.isConstant(operand) && !FunctionResolver.isVolatile(operand)
+                        ? operand
+                        : correlation.addReference(operand));
     }
 
     private Expression getOnlyOutput() {

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which scans of a write's own table read a concurrently changed row. */
 class ReevaluatedScanTest extends TwoSessionFixture {
@@ -232,28 +231,90 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a joined row has another identity in a replay", withExceptions = SQLException.class)
     void repeatsARandomSampleOfAJoin() throws SQLException {
         first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 400) id");
         assertRepeatsSample("int", "UPDATE first_copy t SET n = 1 FROM source s WHERE s.id = t.id AND random() < 0.5");
     }
 
     @Test
-    @ExpectedToFail(value = "a row beside NOT IN has another identity in a replay", withExceptions = SQLException.class)
     void repeatsARandomSampleBesideNotIn() throws SQLException {
         assertRepeatsSample(
                 "int", "UPDATE first_copy SET n = 1 WHERE random() < 0.5 AND id NOT IN (SELECT id FROM source)");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an upsert's source row has another identity in a replay",
-            withExceptions = SQLException.class)
     void repeatsARandomSampleOfAnUpsert() throws SQLException {
         assertRepeatsSample(
                 "int",
                 "INSERT INTO first_copy SELECT id, 0, floor(random() * 2) FROM first_copy"
                         + " ON CONFLICT (id) DO UPDATE SET n = 1 WHERE excluded.m = 0");
+    }
+
+    /** Each key has 10 equal rows in {@code second_copy}, so 10 independent draws below 0.067 select half of the keys. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "USING second_copy s WHERE s.id = t.id AND random() < 0.067",
+                "USING second_copy s JOIN source u USING (id) WHERE s.id = t.id AND random() < 0.067",
+                "USING source u, second_copy s WHERE u.id = t.id AND s.id = u.id AND random() < 0.067",
+                "USING first_copy o WHERE o.id = t.id AND random() < 0.5",
+                "USING (SELECT id FROM first_copy WHERE n = 0 LIMIT 400) g WHERE g.id = t.id AND random() < 0.5",
+                "USING (SELECT id FROM second_copy GROUP BY id) g WHERE g.id = t.id AND random() < 0.5",
+                "USING (SELECT id, random() r FROM source) g WHERE g.id = t.id AND r < 0.707 AND random() < 0.707",
+                "USING generate_series(1, 10) WHERE random() < 0.067",
+                "USING source u, generate_series(1, u.n * 10) WHERE u.id = t.id AND random() < 0.067",
+                "USING source u, LATERAL (SELECT FROM second_copy s WHERE s.id = u.id LIMIT 10) g WHERE u.id = t.id AND random() < 0.067",
+                "USING source u, LATERAL (SELECT random() r WHERE u.n = 1) g WHERE u.id = t.id AND r < 0.5",
+                "USING source u JOIN second_copy s ON s.id = u.id AND random() < 0.067 WHERE u.id = t.id",
+                "WHERE random() < 0.5 OR id IN (SELECT -id FROM source)",
+                "WHERE random() < (SELECT n * 0.5 FROM source s WHERE s.id = t.id)",
+                "WHERE random() < (SELECT max(n) * 0.5 FROM source)",
+                "WHERE random() < 0.707 AND id IN (SELECT id FROM source WHERE random() < 0.707)",
+                "WHERE floor(random() * 2) IN (SELECT n FROM source)",
+                "WHERE random() * 2 > ANY (SELECT n FROM source)",
+                "WHERE EXISTS (SELECT FROM second_copy s WHERE s.id = t.id AND random() < 0.067)",
+                "WHERE NOT EXISTS (SELECT FROM source s WHERE s.n = t.n + 1 AND s.id = 1 AND random() < 0.5)",
+                "WHERE (SELECT random() + t.n) < 0.5",
+                "WHERE (SELECT min(random()) FROM second_copy s WHERE s.id = t.id) < 0.067",
+                "WHERE (SELECT random() + count(*) FROM second_copy s WHERE s.id = t.id) < 10.5",
+                "WHERE (SELECT s.id FROM source s WHERE s.n > t.n AND s.id <= 10 ORDER BY random() LIMIT 1) <= 5",
+                "WHERE (SELECT min(random()) OVER () FROM second_copy s WHERE s.id = t.id LIMIT 1) < 0.067",
+                "WHERE (SELECT min(random()) FROM generate_series(1, t.n + 10)) < 0.067",
+                "WHERE (SELECT min(r) FROM (VALUES (random() + t.n), (random())) v (r)) < 0.293",
+                "WHERE (SELECT min(random()) FROM (SELECT t.n UNION ALL SELECT t.n) u) < 0.293",
+                "WHERE EXISTS (SELECT FROM source u JOIN second_copy s ON s.id = u.id AND random() < 0.067 + t.n WHERE u.id = t.id)",
+                "WHERE EXISTS (SELECT FROM second_copy s WHERE s.id = t.id AND (SELECT random() + s.n) < 0.067)",
+                "WHERE (WITH RECURSIVE r (k, x) AS (SELECT t.n, 1::float8 UNION ALL SELECT k + 1, random() FROM r WHERE k < 2)"
+                        + " SELECT min(x) FROM r) < 0.293"
+            })
+    void repeatsARandomSampleBesideOtherRows(String selection) throws SQLException {
+        first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 400) id");
+        first.execute("CREATE TABLE second_copy AS SELECT id, 0 n FROM source, generate_series(1, 10)");
+        assertRepeatsSample("int", "DELETE FROM first_copy t " + selection);
+    }
+
+    /** With few outer rows, a correlated limit runs once for each, and with many it is decorrelated. */
+    @Test
+    void repeatsARandomSampleForFewConflicts() throws SQLException {
+        first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 10) id");
+        first.execute("INSERT INTO target SELECT id, 0 FROM generate_series(1, 400) id");
+        first.execute("BEGIN");
+        int rowCount = first.execute(
+                "DELETE FROM target t WHERE (SELECT s.id FROM source s WHERE s.n > t.n ORDER BY random() LIMIT 1) <= 5");
+        second.execute("UPDATE target SET n = -1 WHERE id <= 100");
+        first.execute("COMMIT");
+        assertRows("(SELECT 400 - count(*) FROM target) sample", Integer.toString(rowCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE target t SET n = o.n + 1 + floor(random()) FROM target o WHERE o.id = t.id",
+                "INSERT INTO target SELECT id, n + 1 + floor(random()) FROM target ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+            })
+    void rereadsItsOwnRowBesideARandomValue(String write) throws SQLException {
+        commitAfterChange(write);
+        assertRows("target", "1:111 2:121 3:31");
     }
 
     private void assertRepeatsSample(String keyType, String write) throws SQLException {
