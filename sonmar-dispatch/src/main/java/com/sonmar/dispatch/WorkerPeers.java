@@ -12,7 +12,7 @@ import com.sonmar.metadata.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** Connects a worker's cache to those of the other serving workers. Thread-safe. */
@@ -24,10 +24,13 @@ public final class WorkerPeers implements CachePeers {
     private final WorkerDirectory directory;
     private final Member self;
     private final MemoryPool memory;
-    private final Function<CacheRequest, CacheResult> localCache;
+    private final BiFunction<CacheRequest, MemoryBudget, CacheResult> localCache;
 
     public WorkerPeers(
-            WorkerClient workers, Member self, MemoryPool memory, Function<CacheRequest, CacheResult> localCache) {
+            WorkerClient workers,
+            Member self,
+            MemoryPool memory,
+            BiFunction<CacheRequest, MemoryBudget, CacheResult> localCache) {
         this.workers = workers;
         this.self = self;
         this.memory = memory;
@@ -37,9 +40,9 @@ public final class WorkerPeers implements CachePeers {
 
     /** A request that waits for rows misses them only while shards change owners, and is then divided again. */
     @Override
-    public CacheResult computeDelta(CacheRequest.Delta request) {
+    public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget resultMemory) {
         for (int attempt = 1; ; attempt++) {
-            CacheResult result = callShardOwners(request);
+            CacheResult result = callShardOwners(request, resultMemory);
             if (result.getOutcome() != CacheOutcome.COLD || !request.waitsForRows() || attempt == MAX_DELTA_ATTEMPTS) {
                 return result;
             }
@@ -48,30 +51,30 @@ public final class WorkerPeers implements CachePeers {
     }
 
     /** A substitute has to load a lost worker's rows, so only a request that waits for rows goes to one. */
-    private CacheResult callShardOwners(CacheRequest.Delta request) {
+    private CacheResult callShardOwners(CacheRequest.Delta request, MemoryBudget resultMemory) {
         ServingGroup group = directory.getAssignment().findGroup(self);
         if (group.getMembers().size() == 1 && isSelf(group.getShardOwner(0))) {
-            return localCache.apply(request);
+            return localCache.apply(request, resultMemory);
         }
         return CacheResult.addDeltas(workers.runParts(
                 request.shards(),
                 (_, shards) -> shards.stream()
                         .collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAlive))),
                 (worker, shards, _, attempt) -> request.waitsForRows() || group.isComplete(directory::isAvailable)
-                        ? callWorker(worker, request.withShards(shards), attempt)
+                        ? callWorker(worker, request.withShards(shards), attempt, resultMemory)
                         : CacheResult.of(CacheOutcome.COLD)));
     }
 
     /** One worker has all cubes of a table, so that they share their scans. */
     @Override
-    public CacheResult readCube(CacheRequest.CubeRead request) {
+    public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget resultMemory) {
         return workers.runParts(
                         List.of(request),
                         (assignment, requests) -> Map.of(
                                 assignment.findCubeOwner(
                                         request.cut().getDefinition().id(), directory::isAlive),
                                 requests),
-                        (worker, _, _, attempt) -> callWorker(worker, request, attempt))
+                        (worker, _, _, attempt) -> callWorker(worker, request, attempt, resultMemory))
                 .getFirst();
     }
 
@@ -87,15 +90,19 @@ public final class WorkerPeers implements CachePeers {
 
     @Override
     public void sendCheckpoint(Member standby, CacheRequest.Checkpoint checkpoint) {
-        callWorker(standby, checkpoint, Attempt.FIRST);
+        try (MemoryBudget resultMemory = memory.createRefreshBudget()) {
+            callWorker(standby, checkpoint, Attempt.FIRST, resultMemory);
+        }
     }
 
-    private CacheResult callWorker(Member worker, CacheRequest request, Attempt attempt) {
+    private CacheResult callWorker(Member worker, CacheRequest request, Attempt attempt, MemoryBudget resultMemory) {
         if (isSelf(worker)) {
-            return localCache.apply(request);
+            return localCache.apply(request, resultMemory);
         }
         try (MemoryBudget budget = memory.createRefreshBudget()) {
-            return workers.startCacheCall(worker, request, attempt).awaitResult(budget);
+            return workers.startCacheCall(worker, request, attempt)
+                    .awaitResult(budget)
+                    .reserveBatches(resultMemory);
         }
     }
 

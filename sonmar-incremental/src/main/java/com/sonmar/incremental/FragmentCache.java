@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -74,29 +75,38 @@ public final class FragmentCache implements AutoCloseable {
                 (long) (RUNNING_FRACTION * budgetBytes), settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT), null);
         scheduler = context.scheduler();
         stores = new SegmentStores(context, committedPositions);
-        views = new Views(peers, context.snapshots(), (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
+        views = new Views(peers, context.snapshots(), runningMemory, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
         cubes = new Cubes(new CubeContext(
                 context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
         smallTables = new SmallTables(context, tails, (long) (SMALL_TABLE_FRACTION * budgetBytes));
+        evictOverBudget();
         repeatUntilClosed(EVICTION_INTERVAL, this::evictOverBudget);
         repeatUntilClosed(PRELOAD_INTERVAL, smallTables::preloadFiles);
         repeatUntilClosed(IDLE_STEP_INTERVAL, () -> views.stepIdleViews(committedPositions));
         repeatUntilClosed(CUBE_UPDATE_INTERVAL, cubes::addLateRows);
     }
 
-    /** A failure of the cache is a result without output: a scan then gives the answer, or the query's own error. */
-    public CacheResult handleRequest(CacheRequest request) {
-        try (MemoryBudget memory = runningMemory.createBudget()) {
-            return CacheResult.catchFailure(() -> switch (request) {
-                case CacheRequest.Refresh refresh
-                when refresh.fragment().output() instanceof FragmentOutput.PartialAggregate ->
-                    views.refreshView(refresh);
-                case CacheRequest.Refresh refresh -> smallTables.runFragment(refresh.cut(), refresh.fragment(), memory);
-                case CacheRequest.Checkpoint checkpoint -> views.storeCheckpoint(checkpoint);
-                case CacheRequest.Delta delta -> stores.computeDelta(delta, memory);
-                case CacheRequest.CubeRead read -> cubes.readCube(read, memory);
-            });
-        }
+    /** Returns a budget for the result of a request from another node. */
+    public MemoryBudget createBudget() {
+        return runningMemory.createBudget();
+    }
+
+    /**
+     * Returns a result whose batches are reserved in {@code resultMemory}. A failure of the cache is a result without
+     * output: a scan then gives the answer, or the query's own error.
+     */
+    public CacheResult handleRequest(CacheRequest request, MemoryBudget resultMemory) {
+        return CacheResult.catchFailure(() -> switch (request) {
+            case CacheRequest.Refresh refresh
+            when refresh.fragment().output() instanceof FragmentOutput.PartialAggregate ->
+                views.refreshView(refresh, resultMemory);
+            case CacheRequest.Refresh refresh ->
+                computeResult(
+                        resultMemory, memory -> smallTables.runFragment(refresh.cut(), refresh.fragment(), memory));
+            case CacheRequest.Checkpoint checkpoint -> views.storeCheckpoint(checkpoint);
+            case CacheRequest.Delta delta -> computeResult(resultMemory, memory -> stores.computeDelta(delta, memory));
+            case CacheRequest.CubeRead read -> computeResult(resultMemory, memory -> cubes.readCube(read, memory));
+        });
     }
 
     /** See {@link SegmentStores#setOwnedShards}. */
@@ -123,6 +133,14 @@ public final class FragmentCache implements AutoCloseable {
         threads.shutdownNow();
         stores.close();
         scheduler.close();
+    }
+
+    private CacheResult computeResult(MemoryBudget resultMemory, Function<MemoryBudget, CacheResult> work) {
+        CacheResult result;
+        try (MemoryBudget memory = createBudget()) {
+            result = work.apply(memory);
+        }
+        return result.reserveBatches(resultMemory);
     }
 
     private void evictOverBudget() {

@@ -11,6 +11,7 @@ import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -249,12 +250,14 @@ class FragmentCacheTest {
         CacheRequest.Refresh refresh =
                 new CacheRequest.Refresh(cut, plan.getFragment(), CacheRequest.Effort.LOAD_ROWS, null);
         try (FragmentCache cache = tables.createCache(peers, new Settings(Map.of("cache.heap-fraction", "0.0001")))) {
+            MemoryBudget memory = new MemoryBudget(Long.MAX_VALUE);
             List<Batch> seed = tables.scanTable(cut, plan.createStateFragment());
 
-            assertThat(cache.handleRequest(new CacheRequest.Refresh(cut, plan.getFragment(), refresh.effort(), seed))
+            assertThat(cache.handleRequest(
+                                    new CacheRequest.Refresh(cut, plan.getFragment(), refresh.effort(), seed), memory)
                             .hasOutput())
                     .isTrue();
-            assertThat(cache.handleRequest(refresh).getOutcome()).isEqualTo(CacheOutcome.STATE_TOO_LARGE);
+            assertThat(cache.handleRequest(refresh, memory).getOutcome()).isEqualTo(CacheOutcome.STATE_TOO_LARGE);
         }
     }
 

@@ -10,6 +10,7 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.common.type.ByteString;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -121,11 +122,13 @@ class LargeValuesTest {
         String query =
                 "SELECT max(s.channel) FROM events e JOIN stores s ON s.id = e.store WHERE e.t < now() - interval '9 days'";
         try (FragmentCache cache = tables.createCache(worker, Settings.DEFAULTS)) {
-            CacheResult result = cache.handleRequest(new CacheRequest.Refresh(
-                    tables.getCut("events"),
-                    tables.planView(query, NOW).getFragment(),
-                    CacheRequest.Effort.LOAD_ROWS,
-                    null));
+            CacheResult result = cache.handleRequest(
+                    new CacheRequest.Refresh(
+                            tables.getCut("events"),
+                            tables.planView(query, NOW).getFragment(),
+                            CacheRequest.Effort.LOAD_ROWS,
+                            null),
+                    new MemoryBudget(Long.MAX_VALUE));
             assertThat(result.getOutcome()).isEqualTo(CacheOutcome.FIRST_EXECUTION);
             for (int attempt = 0; attempt < 1200 && cache.getStateBytes() == 0; attempt++) {
                 Futures.sleep(Duration.ofMillis(100));

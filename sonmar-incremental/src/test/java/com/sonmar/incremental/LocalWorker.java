@@ -1,6 +1,7 @@
 package com.sonmar.incremental;
 
 import com.sonmar.common.settings.Settings;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -16,17 +17,17 @@ public final class LocalWorker implements CachePeers, AutoCloseable {
     }
 
     CacheResult handleRequest(CacheRequest request) {
-        return cache.handleRequest(request);
+        return cache.handleRequest(request, new MemoryBudget(Long.MAX_VALUE));
     }
 
     @Override
-    public CacheResult computeDelta(CacheRequest.Delta request) {
-        return handleRequest(request);
+    public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory) {
+        return cache.handleRequest(request, memory);
     }
 
     @Override
-    public CacheResult readCube(CacheRequest.CubeRead request) {
-        return handleRequest(request);
+    public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory) {
+        return cache.handleRequest(request, memory);
     }
 
     @Override

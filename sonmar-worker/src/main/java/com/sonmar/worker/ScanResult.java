@@ -2,12 +2,13 @@ package com.sonmar.worker;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.fragment.ReadCounts;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.union.SplitReceipt;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,10 @@ record ScanResult(
         return new ScanResult(batches, receipts, partitions, cached, counts);
     }
 
-    static ScanResult of(CacheResult result) {
+    /** Takes over {@code memory}, in which the batches are reserved. */
+    static ScanResult of(CacheResult result, MemoryBudget memory) {
         return new ScanResult(
-                BatchStream.of(result.batches()).flatMap(ScanResult::sliceBatch),
+                BatchStream.of(result.batches()).flatMap(ScanResult::sliceBatch).onClose(memory::close),
                 List.of(),
                 null,
                 result.summary(),
@@ -44,12 +46,7 @@ record ScanResult(
     }
 
     private static BatchStream sliceBatch(Batch batch) {
-        List<Batch> slices = new ArrayList<>();
         int sliceCount = (int) (batch.getSizeInBytes() >>> 22) + 1;
-        int rowsPerSlice = Math.ceilDiv(batch.rowCount(), sliceCount);
-        for (int start = 0; start < batch.rowCount(); start += rowsPerSlice) {
-            slices.add(batch.slice(start, Math.min(batch.rowCount(), start + rowsPerSlice)));
-        }
-        return BatchStream.of(slices);
+        return Batches.splitByRowCount(batch, Math.ceilDiv(batch.rowCount(), sliceCount));
     }
 }

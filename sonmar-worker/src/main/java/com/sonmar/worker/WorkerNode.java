@@ -170,7 +170,7 @@ public final class WorkerNode implements RoleService {
                 request -> node.scans.start(request.scanId(), spills -> node.scanFragment(request, spills)));
         node.registerWork(
                 WorkerProtocol.CALL_CACHE,
-                message -> node.scans.start(message.scanId(), _ -> ScanResult.of(node.callCache(message.request()))));
+                message -> node.scans.start(message.scanId(), _ -> node.answerCacheRequest(message.request())));
         node.registerWork(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
@@ -215,8 +215,13 @@ public final class WorkerNode implements RoleService {
         context.rpcServer().register(method, request -> isolation.admitCall(() -> handler.apply(request)));
     }
 
-    private CacheResult callCache(CacheRequest request) {
-        CacheResult result = cache.handleRequest(request);
+    /** The reply's memory is reserved until its last page has been taken. */
+    private ScanResult answerCacheRequest(CacheRequest request) {
+        return cache.createBudget().closeOnFailure(memory -> ScanResult.of(callCache(request, memory), memory));
+    }
+
+    private CacheResult callCache(CacheRequest request, MemoryBudget resultMemory) {
+        CacheResult result = cache.handleRequest(request, resultMemory);
         if (result.hasOutput() || result.getOutcome() == CacheOutcome.COLD) {
             scheduler.recordCacheHit();
         }

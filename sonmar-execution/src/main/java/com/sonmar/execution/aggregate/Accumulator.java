@@ -63,11 +63,7 @@ interface Accumulator {
     List<Vector> getStates();
 
     /** Returns a copy of the state columns, with a row for each element of {@code groups}. */
-    default List<Vector> selectStates(int[] groups) {
-        return getStates().stream()
-                .map(column -> column.select(groups, groups.length))
-                .toList();
-    }
+    List<Vector> selectStates(int[] groups);
 
     /** Like {@link #selectStates}, but a counted form returns the states of the function that it replaces, or null if one is unknown. */
     default @Nullable List<Vector> computeOriginalStates(int[] groups) {

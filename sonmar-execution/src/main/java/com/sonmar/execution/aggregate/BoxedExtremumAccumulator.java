@@ -19,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +112,19 @@ final class BoxedExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public List<Vector> selectStates(int[] groups) {
+        return List.of(buildResults(groups.length, row -> groups[row]));
+    }
+
+    @Override
     public Vector getResults() {
-        VectorBuilder results = new VectorBuilder(type, groupCount);
-        for (int group = 0; group < groupCount; group++) {
-            results.appendObject(extrema[group]);
+        return buildResults(groupCount, IntUnaryOperator.identity());
+    }
+
+    private Vector buildResults(int rowCount, IntUnaryOperator toGroup) {
+        VectorBuilder results = new VectorBuilder(type, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            results.appendObject(extrema[toGroup.applyAsInt(row)]);
         }
         return results.build();
     }

@@ -9,6 +9,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * {@code min} and {@code max} of 64-bit values, and so also {@code bool_and} and {@code bool_or}. The state is the
@@ -78,10 +79,20 @@ final class LongExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public List<Vector> selectStates(int[] groups) {
+        return List.of(buildResults(groups.length, row -> groups[row]));
+    }
+
+    @Override
     public Vector getResults() {
-        VectorBuilder results = new VectorBuilder(type, groupCount);
+        return buildResults(groupCount, IntUnaryOperator.identity());
+    }
+
+    private Vector buildResults(int rowCount, IntUnaryOperator toGroup) {
+        VectorBuilder results = new VectorBuilder(type, rowCount);
         boolean isDouble = type.getRepresentation() == Representation.DOUBLE;
-        for (int group = 0; group < groupCount; group++) {
+        for (int row = 0; row < rowCount; row++) {
+            int group = toGroup.applyAsInt(row);
             long value = minimums[group] ^ orderMask;
             if (!hasValue[group]) {
                 results.appendNull();

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The states of a {@link RetractableAggregation} over a changing set of rows. Used by one thread at a time. */
@@ -18,6 +20,8 @@ public final class RetractableTable {
     private static final int GROUPS_PER_EMPTY_GROUP = 4;
 
     private static final int CANDIDATE_GROWTH_FACTOR = 4;
+    private static final long MIN_SAMPLED_BYTES = 1 << 20;
+    private static final int SAMPLED_GROUP_COUNT = 64;
 
     private final RetractableAggregation aggregation;
     private final int rowCountIndex;
@@ -40,6 +44,15 @@ public final class RetractableTable {
      */
     public boolean applyDelta(List<Batch> added, List<Batch> removed) {
         added.forEach(this::addStates);
+        boolean isExact = subtractStates(removed);
+        if (isExact) {
+            dropEmptyGroups(_ -> {});
+        }
+        return isExact;
+    }
+
+    /** The second step of {@link #applyDelta}, with its result. */
+    public boolean subtractStates(List<Batch> removed) {
         for (Batch states : removed) {
             table.subtractStates(states);
             updateSummary(states, true);
@@ -52,7 +65,6 @@ public final class RetractableTable {
                 emptyGroupCount += rowCounts[groups[row]] == 0 && !isGlobal ? 1 : 0;
             }
         }
-        dropEmptyGroups();
         return true;
     }
 
@@ -63,7 +75,14 @@ public final class RetractableTable {
 
     /** Returns the retractable states of the nonempty groups, or of the global group. Adding them to a new table copies this one. */
     public Batch getStates() {
-        return table.selectStates(findNonemptyGroups());
+        return getStates(_ -> {});
+    }
+
+    /** {@code reserver} receives the estimated size of the result before it is computed, and may throw. */
+    public Batch getStates(LongConsumer reserver) {
+        int[] groups = findNonemptyGroups();
+        reserver.accept(estimateBatchBytes(groups));
+        return table.selectStates(groups);
     }
 
     /**
@@ -73,7 +92,14 @@ public final class RetractableTable {
      * returns that summary's results.
      */
     public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
-        return summary == null ? selectOriginalStates(limit) : summary.computeResults(() -> selectOriginalStates(null));
+        return computeOriginalStates(limit, _ -> {});
+    }
+
+    /** {@code reserver} receives the estimated size of the selected groups before they are copied, and may throw. */
+    public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit, LongConsumer reserver) {
+        return summary == null
+                ? selectOriginalStates(limit, reserver)
+                : summary.computeResults(() -> selectOriginalStates(null, reserver));
     }
 
     private void updateSummary(Batch states, boolean isRemoval) {
@@ -82,13 +108,14 @@ public final class RetractableTable {
         }
     }
 
-    private Optional<Batch> selectOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
+    private Optional<Batch> selectOriginalStates(FragmentOutput.@Nullable GroupLimit limit, LongConsumer reserver) {
         int[] groups = limit == null || isGlobal || limit.count() >= table.getGroupCount()
                 ? findNonemptyGroups()
                 : findPassingGroups(limit);
         if (groups == null) {
             return Optional.empty();
         }
+        reserver.accept(estimateBatchBytes(groups));
         List<Vector> columns = table.selectKeys(groups);
         int originalCount = aggregation.getOriginalAggregates().size();
         List<Integer> ambiguousKeys = aggregation.getAmbiguousKeys();
@@ -109,24 +136,46 @@ public final class RetractableTable {
         return table.getSizeInBytes() + (summary == null ? 0 : summary.getSizeInBytes());
     }
 
-    /** {@link #emptyGroupCount} includes groups that have gained rows again, so they are counted before the table is copied. */
-    private void dropEmptyGroups() {
+    /**
+     * The last step of {@link #applyDelta}, which may be omitted. {@code reserver} receives the estimated size of the new table
+     * before it is built, and may throw.
+     */
+    public void dropEmptyGroups(LongConsumer reserver) {
         int maxEmptyCount = table.getGroupCount() / GROUPS_PER_EMPTY_GROUP;
         if (emptyGroupCount <= maxEmptyCount) {
             return;
         }
+        // The count includes groups that have gained rows again.
         int[] groups = findNonemptyGroups();
         emptyGroupCount = table.getGroupCount() - groups.length;
         if (emptyGroupCount > maxEmptyCount / 2) {
-            Batch states = table.selectStates(groups);
+            reserver.accept(estimateTableBytes(groups));
+            StateSlices states = new StateSlices(table, groups, StateSlices.MAX_BATCH_BYTES);
             table = aggregation.createGroupTable();
             table.setExpectedGroupCount(groups.length);
-            table.mergeStates(states);
+            states.forEach(table::mergeStates);
             emptyGroupCount = 0;
             if (summary != null) {
                 summary.renumberPairs(groups.length);
             }
         }
+    }
+
+    /** States that are boxed in a batch are larger than in the table, so a sample is measured. */
+    private long estimateBatchBytes(int[] groups) {
+        long tableBytes = estimateTableBytes(groups);
+        if (tableBytes < MIN_SAMPLED_BYTES) {
+            return tableBytes;
+        }
+        int stride = Math.ceilDiv(groups.length, SAMPLED_GROUP_COUNT);
+        int[] sample = IntStream.range(0, Math.ceilDiv(groups.length, stride))
+                .map(index -> groups[index * stride])
+                .toArray();
+        return table.selectStates(sample).getSizeInBytes() / sample.length * groups.length;
+    }
+
+    private long estimateTableBytes(int[] groups) {
+        return table.getSizeInBytes() / Math.max(1, table.getGroupCount()) * groups.length;
     }
 
     private long[] getRowCounts() {

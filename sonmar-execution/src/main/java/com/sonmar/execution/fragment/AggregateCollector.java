@@ -5,6 +5,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
+import com.sonmar.execution.aggregate.StateSlices;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -41,9 +42,7 @@ final class AggregateCollector implements OutputCollector {
     /** Once that is exceeded, a table only combines frequent keys, and a full batch more still fits the level 2 cache. */
     private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW_COUNT;
 
-    /** The limits of a batch of wide states: absolute, and as a fraction of the memory limit. */
-    private static final long MAX_STATE_BATCH_BYTES = 4 << 20;
-
+    /** The limit of a batch of states, as a fraction of the memory limit. */
     private static final double MAX_STATE_BATCH_FRACTION = 1.0 / 32;
 
     private final FragmentOutput.PartialAggregate output;
@@ -101,7 +100,7 @@ final class AggregateCollector implements OutputCollector {
             for (Sink sink = sinks.poll(); sink != null; sink = sinks.poll()) {
                 merged.mergeSink(sink);
             }
-            streams.add(() -> Batches.splitRows(merged.table.getStates()).onClose(merged.memory::close));
+            streams.add(() -> readStates(merged.table).onClose(merged.memory::close));
         }
         if (hasSharedTable()) {
             streams.add(getSharedTable()::takeStates);
@@ -111,8 +110,17 @@ final class AggregateCollector implements OutputCollector {
     }
 
     private BatchStream splitStates(Batch states) {
-        return Batches.splitBySize(
-                states, Math.min(MAX_STATE_BATCH_BYTES, (long) (MAX_STATE_BATCH_FRACTION * budget.getLimitBytes())));
+        return Batches.splitBySize(states, getMaxBatchBytes());
+    }
+
+    private BatchStream readStates(GroupTable table) {
+        return aggregator.isWide() || table.getGroupCount() > Batch.TARGET_ROW_COUNT
+                ? new StateSlices(table, getMaxBatchBytes())
+                : Batches.splitRows(table.getStates());
+    }
+
+    private long getMaxBatchBytes() {
+        return Math.min(StateSlices.MAX_BATCH_BYTES, (long) (MAX_STATE_BATCH_FRACTION * budget.getLimitBytes()));
     }
 
     private synchronized boolean hasSharedTable() {
@@ -141,7 +149,11 @@ final class AggregateCollector implements OutputCollector {
         void mergeSink(Sink other) {
             Cancellation.checkInterrupted();
             int separateCount = table.getGroupCount() + other.table.getGroupCount();
-            table.mergeStates(other.takeStates());
+            if (aggregator.isWide()) {
+                other.moveStates(table::mergeStates);
+            } else {
+                table.mergeStates(other.takeStates());
+            }
             if (earlyOutput != null
                     && separateCount >= MIN_PARALLEL_GROUP_COUNT
                     && table.getGroupCount() > MAX_MERGED_FRACTION * separateCount) {
@@ -172,15 +184,17 @@ final class AggregateCollector implements OutputCollector {
             hasFlushed = true;
             Consumer<Batch> target = earlyOutput == null ? getSharedTable()::mergeStates : earlyOutput;
             if (aggregator.isWide()) {
-                // The reservation covers the states until the target has them, so that other sinks cannot take it
-                // meanwhile.
-                Batch states = table.getStates();
-                table = aggregator.createTable();
-                splitStates(states).forEach(target::accept);
-                memory.close();
+                moveStates(target);
             } else {
                 target.accept(takeStates());
             }
+        }
+
+        /** The reservation covers the table until the target has all states, so that other sinks cannot take it meanwhile. */
+        private void moveStates(Consumer<Batch> target) {
+            readStates(table).flatMap(AggregateCollector.this::splitStates).forEach(target);
+            table = aggregator.createTable();
+            memory.close();
         }
 
         private Batch takeStates() {

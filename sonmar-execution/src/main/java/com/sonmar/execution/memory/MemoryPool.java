@@ -182,9 +182,10 @@ public final class MemoryPool {
     }
 
     SonmarException toExhaustion(long queryBytes) {
-        return SqlState.OUT_OF_MEMORY.toException(
-                "the query needs %d bytes of memory, but queries already hold %d of this node's %d bytes (%s); retry later",
-                queryBytes, getReservedBytes(), capacityBytes, ExecutionSettings.HEAP_FRACTION.key());
+        return new PoolExhaustedException(
+                "the query needs %d bytes of memory, but queries already hold %d of this node's %d bytes (%s); retry later"
+                        .formatted(
+                                queryBytes, getReservedBytes(), capacityBytes, ExecutionSettings.HEAP_FRACTION.key()));
     }
 
     private boolean fitsReserve(Share share, long additionalBytes, double fraction) {

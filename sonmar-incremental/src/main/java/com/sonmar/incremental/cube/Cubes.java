@@ -61,7 +61,7 @@ public final class Cubes {
             dropCubes(request.cut());
         }
         try {
-            return diskHistory.readRows(request, view).orElseGet(() -> readSlices(request, view, plan, memory));
+            return diskHistory.readRows(request, view, memory).orElseGet(() -> readSlices(request, view, plan, memory));
         } catch (SonmarException e) {
             if (wasInUse
                     || !diskHistory.isInUse(request.cut())

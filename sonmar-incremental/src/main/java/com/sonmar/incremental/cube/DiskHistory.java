@@ -3,6 +3,7 @@ package com.sonmar.incremental.cube;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.CubeDefinition;
 import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -65,7 +66,7 @@ final class DiskHistory {
     }
 
     /** Returns nothing if a cube should answer, or the rows do not fit. */
-    Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view) {
+    Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view, MemoryBudget memory) {
         TableCut cut = request.cut();
         TimeRanges times = view.findHistory();
         if (request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD && !isInUse(cut)) {
@@ -78,16 +79,18 @@ final class DiskHistory {
             return Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD;
-        CacheResult delta = peers.computeDelta(new CacheRequest.Delta(
-                cut,
-                cut.listShards(),
-                view.omitWindow(request.fragment()),
-                List.of(),
-                isReadAhead ? TimeRanges.NONE : times,
-                null,
-                isReadAhead ? appendNextPeriods(times) : TimeRanges.NONE,
-                true,
-                Medium.DISK));
+        CacheResult delta = peers.computeDelta(
+                new CacheRequest.Delta(
+                        cut,
+                        cut.listShards(),
+                        view.omitWindow(request.fragment()),
+                        List.of(),
+                        isReadAhead ? TimeRanges.NONE : times,
+                        null,
+                        isReadAhead ? appendNextPeriods(times) : TimeRanges.NONE,
+                        true,
+                        Medium.DISK),
+                memory);
         if (!delta.hasOutput()) {
             return delta.getOutcome() == CacheOutcome.TOO_MANY_ROWS && !isReadAhead
                     ? Optional.empty()

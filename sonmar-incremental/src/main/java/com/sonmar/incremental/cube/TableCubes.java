@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.CubeDefinition;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
@@ -84,16 +85,18 @@ final class TableCubes {
         groups.forEach((group, slicesByCube) -> {
             SliceAggregation aggregation = new SliceAggregation(slicesByCube);
             CacheResult delta = CacheResult.catchFailure(() -> context.peers()
-                    .computeDelta(new CacheRequest.Delta(
-                            cut,
-                            cut.listShards(),
-                            aggregation.createFragment(cut.getDefinition()),
-                            List.of(new ChangeWindow(aggregation.getTimes(), group.positions)),
-                            TimeRanges.NONE,
-                            null,
-                            TimeRanges.NONE,
-                            true,
-                            Medium.MEMORY)));
+                    .computeDelta(
+                            new CacheRequest.Delta(
+                                    cut,
+                                    cut.listShards(),
+                                    aggregation.createFragment(cut.getDefinition()),
+                                    List.of(new ChangeWindow(aggregation.getTimes(), group.positions)),
+                                    TimeRanges.NONE,
+                                    null,
+                                    TimeRanges.NONE,
+                                    true,
+                                    Medium.MEMORY),
+                            new MemoryBudget(Long.MAX_VALUE)));
             checkState(
                     delta.getRemoved().isEmpty(),
                     "the log went backwards from %s to %s",

@@ -3,6 +3,7 @@ package com.sonmar.incremental.request;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.fragment.CacheUse;
+import com.sonmar.execution.memory.PoolExhaustedException;
 
 /** How the cache answered a request, or why it did not. */
 public enum CacheOutcome {
@@ -21,6 +22,7 @@ public enum CacheOutcome {
     COLD(false, "the worker is loading the rows"),
     CHANGES_UNAVAILABLE(false, "the cut is older than the retained changes"),
     STATE_TOO_LARGE(false, "the groups do not fit in the cache"),
+    MEMORY_IN_USE(false, "other views are using the worker's memory"),
     NOT_SUBTRACTABLE(false, "an aggregate cannot subtract the removed rows"),
     EVALUATION_ERROR(false, "an expression failed on a row"),
     FAILED(false, "the worker could not read the rows");
@@ -35,6 +37,9 @@ public enum CacheOutcome {
 
     /** Returns the miss that {@code failure} amounts to: a scan then gives the answer, or the query's own error. */
     public static CacheOutcome forFailure(SonmarException failure) {
+        if (failure instanceof PoolExhaustedException) {
+            return MEMORY_IN_USE;
+        }
         SqlState state = failure.getState();
         if (state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22")) {
             return EVALUATION_ERROR;

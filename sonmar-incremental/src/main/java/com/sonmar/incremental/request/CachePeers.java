@@ -1,14 +1,15 @@
 package com.sonmar.incremental.request;
 
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.Member;
 import java.util.List;
 
-/** The caches of the serving workers, this one included. */
+/** The caches of the serving workers, this one included. A result's batches are reserved in {@code memory}. */
 public interface CachePeers {
     /** Divides {@code request} among the shard owners of this worker's serving group, and adds their results. */
-    CacheResult computeDelta(CacheRequest.Delta request);
+    CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory);
 
-    CacheResult readCube(CacheRequest.CubeRead request);
+    CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory);
 
     /** Returns a view's owners in the other serving groups. */
     List<Member> listStandbys(int placementKey);

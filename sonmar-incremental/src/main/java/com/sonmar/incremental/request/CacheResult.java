@@ -3,6 +3,7 @@ package com.sonmar.incremental.request;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.memory.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -66,6 +67,13 @@ public record CacheResult(Summary summary, List<Batch> batches) {
             readRowCount += delta.summary.readRowCount;
         }
         return ofDelta(CacheOutcome.REFRESHED, readRowCount, added, removed);
+    }
+
+    /** Counts the batches towards {@code memory} until that is closed, and returns this result. Throws SQLSTATE 53200 if they do not fit. */
+    public CacheResult reserveBatches(MemoryBudget memory) {
+        memory.createReservation()
+                .resize(batches.stream().mapToLong(Batch::getSizeInBytes).sum());
+        return this;
     }
 
     public CacheResult withWindows(List<ChangeWindow> windows) {

@@ -128,11 +128,14 @@ final class DeltaEvaluator {
                 .toList();
         List<Long> rowCounts =
                 getScheduler().runTasks(scans.stream().mapToLong(Scan::getCost).sum(), tasks);
-        return CacheResult.ofDelta(
-                CacheOutcome.REFRESHED,
-                rowCounts.stream().mapToLong(Long::longValue).sum(),
-                finishAll(addingExecutors),
-                finishAll(removingExecutors));
+        // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.
+        try (MemoryBudget outputs = memory.createCopyBudget()) {
+            return CacheResult.ofDelta(
+                    CacheOutcome.REFRESHED,
+                    rowCounts.stream().mapToLong(Long::longValue).sum(),
+                    finishAll(addingExecutors, outputs),
+                    finishAll(removingExecutors, outputs));
+        }
     }
 
     private long scanRows(List<Scan> part) {
@@ -152,9 +155,15 @@ final class DeltaEvaluator {
         return store.getSource().getContext().scheduler();
     }
 
-    private static List<Batch> finishAll(List<FragmentExecutor> executors) {
-        return executors.stream()
-                .flatMap(executor -> executor.finish().stream())
-                .toList();
+    private static List<Batch> finishAll(List<FragmentExecutor> executors, MemoryBudget outputs) {
+        MemoryBudget.Reservation reservation = outputs.createReservation();
+        List<Batch> batches = new ArrayList<>();
+        for (FragmentExecutor executor : executors) {
+            executor.finish(Runnable::run).forEach(batch -> {
+                reservation.grow(batch.getSizeInBytes());
+                batches.add(batch);
+            });
+        }
+        return batches;
     }
 }

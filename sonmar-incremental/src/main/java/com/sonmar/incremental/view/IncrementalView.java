@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SharedTask;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheRequest;
@@ -21,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ final class IncrementalView {
     /** What the view retains even without a state. The versions of one key have equal join sides and constants. */
     private final long planBytes;
 
+    private final LongConsumer growthListener;
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule();
     private volatile Version version;
@@ -69,8 +74,9 @@ final class IncrementalView {
         STANDBY
     }
 
-    /** Creates a view that has no state yet. */
-    IncrementalView(ViewKey key, Version version) {
+    /** Creates a view that has no state yet. {@code growthListener} receives each later change of its size in bytes. */
+    IncrementalView(ViewKey key, Version version, LongConsumer growthListener) {
+        this.growthListener = growthListener;
         this.key = key;
         this.version = version;
         placementKey = version.plan.computePlacementKey();
@@ -100,6 +106,10 @@ final class IncrementalView {
 
     long getSizeInBytes() {
         return sizeInBytes;
+    }
+
+    boolean isLocked() {
+        return stateLock.isLocked();
     }
 
     long getLastUseNanos() {
@@ -159,9 +169,9 @@ final class IncrementalView {
         return Optional.empty();
     }
 
-    Optional<StateCopy> copyState() {
-        return accessState(
-                () -> hasState ? Optional.of(new StateCopy(version, getTable().getStates())) : Optional.empty());
+    /** The copy is reserved in {@code memory}. */
+    Optional<StateCopy> copyState(MemoryBudget memory) {
+        return accessState(() -> hasState ? Optional.of(new StateCopy(version, copyStates(memory))) : Optional.empty());
     }
 
     /** Runs {@code action}, which alone may call the methods below. */
@@ -191,16 +201,29 @@ final class IncrementalView {
                 && System.nanoTime() - lastStepNanos < ACTIVE_PERIOD.toNanos();
     }
 
-    IncrementalView copyView() {
-        IncrementalView copy = new IncrementalView(key, version);
-        copy.setTable(version, createTable(version.plan, List.of(getTable().getStates())));
+    /** The copy is reserved in {@code memory}. */
+    IncrementalView copyView(MemoryBudget memory) {
+        IncrementalView copy = new IncrementalView(key, version, _ -> {});
+        Batch states = copyStates(memory);
+        memory.createReservation().resize(sizeInBytes - planBytes);
+        copy.setTable(version, createTable(version.plan, List.of(states)));
         return copy;
     }
 
-    RetractableTable getTable() {
+    /** A standby's state is decoded if the pool of {@code memory} has room for that. */
+    RetractableTable getTable(MemoryBudget memory) {
         if (table == null) {
-            table = createTable(version.plan, List.of(BatchCodec.decode(requireNonNull(encodedStates))));
-            encodedStates = null;
+            try (MemoryBudget decoding = memory.createCopyBudget()) {
+                EncodedBatch encoded = BatchCodec.openBatch(ByteSink.wrap(requireNonNull(encodedStates)));
+                long valueBytes = (long) Long.BYTES
+                        * encoded.rowCount()
+                        * encoded.columns().size();
+                // The decoded batch and the table exist together.
+                decoding.createReservation().resize(2 * Math.max(valueBytes, encodedStates.length));
+                table = createTable(version.plan, List.of(encoded.decodeRows()));
+                encodedStates = null;
+                recordStateSize(table.getSizeInBytes());
+            }
         }
         return table;
     }
@@ -221,7 +244,14 @@ final class IncrementalView {
         hasState = false;
         table = null;
         encodedStates = null;
-        sizeInBytes = planBytes;
+        recordStateSize(0);
+    }
+
+    /** Also counts a table that is still growing, so that other views are evicted in time. */
+    void recordStateSize(long stateBytes) {
+        long growthBytes = planBytes + stateBytes - sizeInBytes;
+        sizeInBytes = planBytes + stateBytes;
+        growthListener.accept(growthBytes);
     }
 
     static RetractableTable createTable(ViewPlan plan, List<Batch> states) {
@@ -230,9 +260,13 @@ final class IncrementalView {
         return created;
     }
 
+    private Batch copyStates(MemoryBudget memory) {
+        return getTable(memory).getStates(memory.createReservation()::resize);
+    }
+
     private void publishState(Version newVersion, long stateBytes) {
         version = newVersion;
-        sizeInBytes = planBytes + stateBytes;
+        recordStateSize(stateBytes);
         lastStepNanos = System.nanoTime();
         hasState = true;
     }

@@ -30,7 +30,7 @@ final class ViewRegistry {
     private final AtomicLong addedBytes = new AtomicLong();
     private volatile long lastMaxBytes = Long.MAX_VALUE;
 
-    /** Once new views have {@code maxAddedBytes}, eviction does not wait for the next call of {@link #evictViews}. */
+    /** Once the views have grown by {@code maxAddedBytes}, eviction does not wait for the next call of {@link #evictViews}. */
     ViewRegistry(long maxAddedBytes) {
         this.maxAddedBytes = maxAddedBytes;
     }
@@ -44,7 +44,8 @@ final class ViewRegistry {
         List<IncrementalView> result = new ArrayList<>();
         viewsByKey.compute(key, (_, existing) -> {
             List<IncrementalView> views = Objects.requireNonNullElse(existing, List.of());
-            result.add(findView(views, version.plan()).orElseGet(() -> new IncrementalView(key, version)));
+            result.add(findView(views, version.plan())
+                    .orElseGet(() -> new IncrementalView(key, version, this::recordGrowth)));
             if (views.containsAll(result)) {
                 return views;
             }
@@ -56,9 +57,7 @@ final class ViewRegistry {
             addedBytes.addAndGet(result.getFirst().getSizeInBytes());
             return retained;
         });
-        if (addedBytes.get() > maxAddedBytes) {
-            evictViews(lastMaxBytes);
-        }
+        recordGrowth(0);
         return result.getFirst();
     }
 
@@ -74,9 +73,13 @@ final class ViewRegistry {
         return viewsByKey.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed. Returns the remaining size. */
+    /**
+     * Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed. Then the order is by size times
+     * idle time, so that a few large views do not displace many small ones. Returns the remaining size.
+     */
     long evictViews(long maxBytes) {
-        record Candidate(IncrementalView view, boolean isExecutedOnce, long idleNanos) {}
+        record Candidate(
+                IncrementalView view, boolean isLocked, boolean isExecutedOnce, long idleNanos, long sizeInBytes) {}
         lastMaxBytes = maxBytes;
         addedBytes.set(0);
         long nowNanos = System.nanoTime();
@@ -84,14 +87,21 @@ final class ViewRegistry {
         listViews()
                 .forEach(view -> candidates.add(new Candidate(
                         view,
+                        view.isLocked(),
                         view.getUsage() == IncrementalView.Usage.EXECUTED_ONCE,
-                        nowNanos - view.getLastUseNanos())));
-        candidates.sort(Comparator.comparing(Candidate::isExecutedOnce).thenComparingLong(Candidate::idleNanos));
+                        nowNanos - view.getLastUseNanos(),
+                        view.getSizeInBytes())));
+        candidates.sort(Comparator.comparing(Candidate::isLocked)
+                .reversed()
+                .thenComparing(Candidate::isExecutedOnce)
+                .thenComparingDouble(candidate -> (double) candidate.sizeInBytes * candidate.idleNanos));
         long byteCount = 0;
         for (Candidate candidate : candidates) {
-            long size = candidate.view.getSizeInBytes();
-            if (byteCount + size <= maxBytes && candidate.idleNanos < IDLE_TIMEOUT.toNanos()) {
-                byteCount += size;
+            // The removal of a locked view would free no memory.
+            if (candidate.isLocked
+                    || (byteCount + candidate.sizeInBytes <= maxBytes
+                            && candidate.idleNanos < IDLE_TIMEOUT.toNanos())) {
+                byteCount += candidate.sizeInBytes;
             } else {
                 viewsByKey.computeIfPresent(candidate.view.getKey(), (_, views) -> {
                     List<IncrementalView> retained = views.stream()
@@ -102,6 +112,12 @@ final class ViewRegistry {
             }
         }
         return byteCount;
+    }
+
+    private void recordGrowth(long byteCount) {
+        if (addedBytes.addAndGet(byteCount) > maxAddedBytes) {
+            evictViews(lastMaxBytes);
+        }
     }
 
     private static Optional<IncrementalView> findView(List<IncrementalView> views, ViewPlan plan) {

@@ -3,6 +3,7 @@ package com.sonmar.incremental.view;
 import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -20,45 +21,52 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
 
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
-        return startFromNearestView(view, target, waitsForRows)
-                .or(() -> startFromCube(view, target))
-                .orElseGet(() -> installState(
-                        view,
-                        target,
-                        List.of(),
-                        stepper.requestDelta(target, List.of(), null, waitsForRows),
-                        CacheOutcome.FROM_SEGMENTS));
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            return startFromNearestView(view, target, waitsForRows)
+                    .or(() -> startFromCube(view, target, memory))
+                    .orElseGet(() -> installState(
+                            view,
+                            target,
+                            List.of(),
+                            stepper.requestDelta(target, List.of(), null, waitsForRows, memory),
+                            CacheOutcome.FROM_SEGMENTS));
+        }
     }
 
-    CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose) {
+    CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
         return stepper.peers()
-                .readCube(new CacheRequest.CubeRead(
-                        target.cut(),
-                        target.plan().createStateFragment(),
-                        demand.listVaryingColumns(target.cut().getDefinition()),
-                        purpose));
+                .readCube(
+                        new CacheRequest.CubeRead(
+                                target.cut(),
+                                target.plan().createStateFragment(),
+                                demand.listVaryingColumns(target.cut().getDefinition()),
+                                purpose),
+                        memory);
     }
 
     private Optional<CacheResult> startFromNearestView(
             IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
-
-        return registry.findNearestView(view.getKey(), target.plan())
-                .filter(nearest -> {
-                    WindowShift shift = WindowShift.between(nearest.getVersion().plan(), target.plan());
-                    return shift.getEdgeLength()
-                            < shift.stable().intersect(shift.past()).getLength() / 4;
-                })
-                .flatMap(IncrementalView::copyState)
-                .map(copy -> installState(
-                        view,
-                        target,
-                        List.of(copy.states()),
-                        stepper.computeDelta(copy.version(), target, waitsForRows),
-                        CacheOutcome.FROM_SEGMENTS))
-                .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            return registry.findNearestView(view.getKey(), target.plan())
+                    .filter(nearest -> {
+                        WindowShift shift =
+                                WindowShift.between(nearest.getVersion().plan(), target.plan());
+                        return shift.getEdgeLength()
+                                < shift.stable().intersect(shift.past()).getLength() / 4;
+                    })
+                    .flatMap(nearest -> nearest.copyState(memory))
+                    .map(copy -> installState(
+                            view,
+                            target,
+                            List.of(copy.states()),
+                            stepper.computeDelta(copy.version(), target, waitsForRows, memory),
+                            CacheOutcome.FROM_SEGMENTS))
+                    .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
+        }
     }
 
-    private Optional<CacheResult> startFromCube(IncrementalView view, IncrementalView.Version target) {
+    private Optional<CacheResult> startFromCube(
+            IncrementalView view, IncrementalView.Version target, MemoryBudget memory) {
         TableDefinition table = target.cut().getDefinition();
         TimeRanges history = target.plan().findHistory();
         if (table.isKeyed()
@@ -72,7 +80,11 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         boolean isRepeated = view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE;
         CacheResult cube = readCube(
                 target,
-                isRepeated ? CacheRequest.CubePurpose.REPEATED_EXECUTION : CacheRequest.CubePurpose.FIRST_EXECUTION);
+                isRepeated ? CacheRequest.CubePurpose.REPEATED_EXECUTION : CacheRequest.CubePurpose.FIRST_EXECUTION,
+                memory);
+        if (cube.getOutcome() == CacheOutcome.MEMORY_IN_USE) {
+            return Optional.of(cube);
+        }
         if (!cube.hasOutput()) {
             return isRepeated ? Optional.empty() : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
@@ -81,7 +93,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                         ? CacheRequest.CubePurpose.LOAD_AHEAD
                         : CacheRequest.CubePurpose.READ_AHEAD);
         // Another serving group would have to read the history again, so this one waits for its missing rows.
-        CacheResult remainder = stepper.requestDelta(target, cube.summary().windows(), null, true);
+        CacheResult remainder = stepper.requestDelta(target, cube.summary().windows(), null, true, memory);
         return Optional.of(installState(
                 view, target, List.of(), CacheResult.addDeltas(List.of(cube, remainder)), cube.getOutcome()));
     }

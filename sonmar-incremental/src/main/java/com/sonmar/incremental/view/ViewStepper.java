@@ -3,6 +3,9 @@ package com.sonmar.incremental.view;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.incremental.plan.TimeConditions;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
@@ -16,8 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Moves a view's state to other time conditions and another cut, forwards or backwards. Thread-safe. */
-record ViewStepper(CachePeers peers, long maxStateBytes) {
+/**
+ * Moves a view's state to other time conditions and another cut, forwards or backwards. A delta, a copy or an output is
+ * reserved in the {@code memory} of the method that returns it. Thread-safe.
+ */
+record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
     /** The parts of a window, from its start, that are read again for a group that has forgotten too much. */
     private static final List<Integer> REREAD_DIVISORS = List.of(64, 8);
 
@@ -29,9 +35,13 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
      * to an extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
      */
     Optional<Batch> computeOutput(
-            IncrementalView view, FragmentOutput.@Nullable GroupLimit limit, boolean waitsForRows) {
+            IncrementalView view,
+            FragmentOutput.@Nullable GroupLimit limit,
+            boolean waitsForRows,
+            MemoryBudget memory) {
         IncrementalView.Version version = view.getVersion();
-        Optional<Batch> output = view.getTable().computeOriginalStates(limit);
+        MemoryBudget.Reservation reservation = memory.createReservation();
+        Optional<Batch> output = view.getTable(memory).computeOriginalStates(limit, reservation::resize);
         for (int index = 0;
                 output.isEmpty()
                         && index < REREAD_DIVISORS.size()
@@ -44,41 +54,63 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
                     / REREAD_DIVISORS.get(index);
             TimeRanges kept =
                     times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
-            CacheResult oldest = requestDelta(
-                    version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows);
-            if (!oldest.hasOutput()
-                    || !applyDelta(
-                                    view,
-                                    view.getTable(),
-                                    version,
-                                    CacheResult.ofDelta(oldest.getOutcome(), 0, oldest.getRemoved(), oldest.getAdded()))
-                            .hasOutput()
-                    || !applyDelta(view, view.getTable(), version, oldest).hasOutput()) {
+            reservation.close();
+            if (!recountRows(view, kept, waitsForRows)) {
                 break;
             }
-            output = view.getTable().computeOriginalStates(limit);
+            output = view.getTable(memory).computeOriginalStates(limit, reservation::resize);
         }
+        reservation.resize(output.map(Batch::getSizeInBytes).orElse(0L));
         return output;
     }
+
+    /** Removes the rows outside {@code kept} from the state and adds them again. Returns whether both succeeded. */
+    private boolean recountRows(IncrementalView view, TimeRanges kept, boolean waitsForRows) {
+        IncrementalView.Version version = view.getVersion();
+        try (MemoryBudget memory = pool.createBudget()) {
+            CacheResult rows = requestDelta(
+                    version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows, memory);
+            return rows.hasOutput()
+                    && applyDelta(
+                                    view,
+                                    view.getTable(memory),
+                                    version,
+                                    CacheResult.ofDelta(rows.getOutcome(), 0, rows.getRemoved(), rows.getAdded()))
+                            .hasOutput()
+                    && applyDelta(view, view.getTable(memory), version, rows).hasOutput();
+        }
+    }
+
     /**
      * Steps {@code view}, whose state the caller has locked. A step that fails or is canceled leaves the state unchanged.
      * A state that no step can reach {@code target} from is discarded, unless it is the newer one.
      */
     CacheResult stepView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
         IncrementalView.Version current = view.getVersion();
-        CacheResult delta = computeDelta(current, target, waitsForRows);
-        if (delta.hasOutput()) {
-            return applyDelta(view, view.getTable(), target, delta);
-        }
-        if (delta.getOutcome() != CacheOutcome.COLD
+        CacheResult result = attemptStep(view, target, waitsForRows);
+        if (!result.hasOutput()
+                && result.getOutcome() != CacheOutcome.COLD
+                && result.getOutcome() != CacheOutcome.MEMORY_IN_USE
                 && current.cut().positions().isAtOrBefore(target.cut().positions())) {
             view.discardState();
         }
-        return delta;
+        return result;
+    }
+
+    /** Like {@link #stepView}, but keeps the state if there is no delta. */
+    CacheResult attemptStep(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+        try (MemoryBudget memory = pool.createBudget()) {
+            CacheResult delta = computeDelta(view.getVersion(), target, waitsForRows, memory);
+            return delta.hasOutput() ? applyDelta(view, view.getTable(memory), target, delta) : delta;
+        }
     }
 
     /** Returns what turns the state at {@code current} into that at {@code target}. */
-    CacheResult computeDelta(IncrementalView.Version current, IncrementalView.Version target, boolean waitsForRows) {
+    CacheResult computeDelta(
+            IncrementalView.Version current,
+            IncrementalView.Version target,
+            boolean waitsForRows,
+            MemoryBudget memory) {
         if (!current.cut()
                 .findChangedTimes(target.cut())
                 .intersect(current.plan().conditions().times())
@@ -99,7 +131,8 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
                 ? null
                 : new CacheRequest.Removal(
                         current.plan().createDeltaFragment(), new ChangeWindow(shift.removed(), positions));
-        return requestDelta(target, List.of(new ChangeWindow(shift.stable(), positions)), removal, waitsForRows);
+        return requestDelta(
+                target, List.of(new ChangeWindow(shift.stable(), positions)), removal, waitsForRows, memory);
     }
 
     /** Returns what turns a state that has the rows of {@code windows} and of {@code removal} into that at {@code target}. */
@@ -107,19 +140,34 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
             IncrementalView.Version target,
             List<ChangeWindow> windows,
             CacheRequest.@Nullable Removal removal,
-            boolean waitsForRows) {
+            boolean waitsForRows,
+            MemoryBudget memory) {
         TimeConditions conditions = target.plan().conditions();
         TimeRanges added = windows.stream().map(ChangeWindow::times).reduce(conditions.times(), TimeRanges::subtract);
-        return peers.computeDelta(new CacheRequest.Delta(
-                target.cut(),
-                target.cut().listShards(),
-                target.plan().createDeltaFragment(),
-                windows,
-                added,
-                removal,
-                conditions.findUpcomingTimes(target.cut().getDefinition()),
-                waitsForRows,
-                Medium.MEMORY));
+        return peers.computeDelta(
+                new CacheRequest.Delta(
+                        target.cut(),
+                        target.cut().listShards(),
+                        target.plan().createDeltaFragment(),
+                        windows,
+                        added,
+                        removal,
+                        conditions.findUpcomingTimes(target.cut().getDefinition()),
+                        waitsForRows,
+                        Medium.MEMORY),
+                memory);
+    }
+
+    /** Starts to load the rows that the next steps from {@code version} would read. The delta is empty. */
+    CacheResult preloadRows(IncrementalView.Version version) {
+        try (MemoryBudget memory = pool.createBudget()) {
+            return requestDelta(
+                    version,
+                    List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())),
+                    null,
+                    false,
+                    memory);
+        }
     }
 
     /** Makes {@code table}, with {@code delta}, the state of the locked {@code view}. The result has no batches. */
@@ -127,9 +175,12 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
             IncrementalView view, RetractableTable table, IncrementalView.Version target, CacheResult delta) {
         CacheOutcome outcome = CacheOutcome.NOT_SUBTRACTABLE;
         try {
-            if (!tryAddStates(table, delta.getAdded())) {
+            if (!tryAddStates(view, table, delta.getAdded())) {
                 outcome = CacheOutcome.STATE_TOO_LARGE;
-            } else if (delta.batches().isEmpty() || table.applyDelta(List.of(), delta.getRemoved())) {
+            } else if (table.subtractStates(delta.getRemoved())) {
+                if (!delta.batches().isEmpty()) {
+                    dropEmptyGroups(table);
+                }
                 outcome =
                         table.getSizeInBytes() > maxStateBytes ? CacheOutcome.STATE_TOO_LARGE : CacheOutcome.REFRESHED;
             }
@@ -144,13 +195,23 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
     }
 
     /** Returns false as soon as {@code table} is too large to take another batch. */
-    private boolean tryAddStates(RetractableTable table, List<Batch> added) {
+    private boolean tryAddStates(IncrementalView view, RetractableTable table, List<Batch> added) {
         for (int index = 0; index < added.size(); index++) {
             if (index > 0 && table.getSizeInBytes() / MAX_TRANSIENT_SIZE_FACTOR > maxStateBytes) {
                 return false;
             }
             table.addStates(added.get(index));
+            view.recordStateSize(table.getSizeInBytes());
         }
         return true;
+    }
+
+    private void dropEmptyGroups(RetractableTable table) {
+        try (MemoryBudget memory = pool.createBudget();
+                MemoryBudget copies = memory.createCopyBudget()) {
+            table.dropEmptyGroups(copies.createReservation()::resize);
+        } catch (PoolExhaustedException _) {
+            // The table is unchanged, and the next delta tries again.
+        }
     }
 }

@@ -4,25 +4,28 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
-import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
-import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,10 @@ public final class Views {
     /** Shorter than the changes that a segment store retains at peak. */
     private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(30);
 
+    /** A refresh costs far less than a scan, so it waits this long for memory. It holds none meanwhile. */
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(100);
     private static final int MAX_BACKGROUND_STEP_COUNT = 2;
     private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
 
@@ -53,24 +60,43 @@ public final class Views {
             .expireAfterWrite(REJECTION_PERIOD)
             .build();
 
-    public Views(CachePeers peers, TableSnapshots snapshots, long maxStateBytes, Executor threads) {
+    /** {@code pool} is for everything but the states: deltas, copies and checkpoints. */
+    public Views(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, long maxStateBytes, Executor threads) {
         this.peers = peers;
         this.snapshots = snapshots;
         this.threads = threads;
         registry = new ViewRegistry(maxStateBytes);
-        stepper = new ViewStepper(peers, maxStateBytes);
+        stepper = new ViewStepper(peers, pool, maxStateBytes);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
     }
 
-    public CacheResult refreshView(CacheRequest.Refresh request) {
+    /** The output is reserved in {@code memory}. A view whose start finds no memory is tried again by its next request. */
+    public CacheResult refreshView(CacheRequest.Refresh request, MemoryBudget memory) {
         IncrementalView.Version target =
                 new IncrementalView.Version(ViewPlan.create(request.fragment()).orElseThrow(), request.cut());
         ViewKey key = target.plan().createKey(request.cut().createKey());
         if (request.seed() instanceof List<Batch> seed) {
-            return seedView(registry.getOrCreateView(key, target), target, seed);
+            IncrementalView view = registry.getOrCreateView(key, target);
+            return runRequest(view, memory, phase -> seedView(view, target, seed, phase));
         }
+        long deadlineNanos = System.nanoTime() + MEMORY_TIMEOUT.toNanos();
+        while (true) {
+            CacheResult result = attemptRefresh(key, target, request.effort(), memory);
+            if (result.getOutcome() != CacheOutcome.MEMORY_IN_USE
+                    || System.nanoTime() - deadlineNanos >= 0
+                    || registry.findView(key, target.plan())
+                            .filter(IncrementalView::hasState)
+                            .isEmpty()) {
+                return result;
+            }
+            Futures.sleep(MEMORY_RETRY_DELAY);
+        }
+    }
+
+    private CacheResult attemptRefresh(
+            ViewKey key, IncrementalView.Version target, CacheRequest.Effort effort, MemoryBudget memory) {
         Optional<IncrementalView> existing = registry.findView(key, target.plan());
-        if (request.effort() == CacheRequest.Effort.EXISTING_VIEW
+        if (effort == CacheRequest.Effort.EXISTING_VIEW
                 && existing.filter(IncrementalView::hasState).isEmpty()) {
             return CacheResult.of(CacheOutcome.COLD);
         }
@@ -85,9 +111,20 @@ public final class Views {
         if (rejections.getIfPresent(view) instanceof CacheOutcome rejection) {
             return CacheResult.of(rejection);
         }
-        CacheResult result = CacheResult.catchFailure(() -> answerRequest(view, target, request.effort()));
+        return runRequest(view, memory, phase -> answerRequest(view, target, effort, phase));
+    }
+
+    /** Only a result with output keeps what {@code work} has reserved. */
+    private CacheResult runRequest(
+            IncrementalView view, MemoryBudget memory, Function<MemoryBudget, CacheResult> work) {
+        MemoryBudget phase = memory.createPhase();
+        CacheResult result = CacheResult.catchFailure(() -> work.apply(phase));
+        if (!result.hasOutput()) {
+            phase.close();
+        }
         switch (result.getOutcome()) {
             case STATE_TOO_LARGE, NOT_SUBTRACTABLE, EVALUATION_ERROR -> rejectView(view, result.getOutcome());
+            case MEMORY_IN_USE -> {}
             default -> scheduleCheckpoint(view);
         }
         return result;
@@ -110,8 +147,7 @@ public final class Views {
             view.recordUse(IncrementalView.Usage.STANDBY);
             return view;
         });
-        return stepper.requestDelta(
-                version, List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())), null, false);
+        return stepper.preloadRows(version);
     }
 
     /** Removes views that are idle or beyond {@code maxBytes}, and returns the size of the others. */
@@ -153,9 +189,9 @@ public final class Views {
     private CacheResult advanceView(IncrementalView view, Positions positions) {
         IncrementalView.Version current = view.getVersion();
         IncrementalView.Version target = createVersion(current.plan(), current.cut(), positions);
-        CacheResult delta = stepper.computeDelta(current, target, false);
-        if (delta.hasOutput()) {
-            return stepper.applyDelta(view, view.getTable(), target, delta);
+        CacheResult step = stepper.attemptStep(view, target, false);
+        if (step.hasOutput() || !view.hasState()) {
+            return step;
         }
         TableCut newest = snapshots.findNewestContent(current.cut()).orElse(current.cut());
         return stepper.stepView(view, createVersion(current.plan(), newest, positions), false);
@@ -167,7 +203,7 @@ public final class Views {
 
     /** A state that cannot step, or has forgotten too much to give its result, is computed again once. */
     private CacheResult answerRequest(
-            IncrementalView view, IncrementalView.Version target, CacheRequest.Effort effort) {
+            IncrementalView view, IncrementalView.Version target, CacheRequest.Effort effort, MemoryBudget memory) {
         boolean waitsForRows = effort == CacheRequest.Effort.LOAD_ROWS;
         while (true) {
             if (effort == CacheRequest.Effort.EXISTING_VIEW && !view.hasState()) {
@@ -178,7 +214,7 @@ public final class Views {
                 return start.get();
             }
             CacheResult result = view.accessState(() -> view.hasState()
-                    ? readView(view, target, waitsForRows, start)
+                    ? readView(view, target, waitsForRows, start, memory)
                     : CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE));
             if (result.hasOutput() || start.isPresent() || view.hasState()) {
                 return result;
@@ -187,18 +223,24 @@ public final class Views {
     }
 
     private CacheResult readView(
-            IncrementalView view, IncrementalView.Version target, boolean waitsForRows, Optional<CacheResult> start) {
+            IncrementalView view,
+            IncrementalView.Version target,
+            boolean waitsForRows,
+            Optional<CacheResult> start,
+            MemoryBudget memory) {
         if (view.isOvertaken(target)) {
-            CacheResult fromCopy = readView(view.copyView(), target, waitsForRows, start);
-            if (fromCopy.hasOutput()) {
-                return fromCopy;
+            try (MemoryBudget copies = memory.createCopyBudget()) {
+                CacheResult fromCopy = readView(view.copyView(copies), target, waitsForRows, start, memory);
+                if (fromCopy.hasOutput()) {
+                    return fromCopy;
+                }
             }
         }
         CacheResult step = stepper.stepView(view, target, waitsForRows);
         if (!step.hasOutput()) {
             return step;
         }
-        Optional<Batch> states = stepper.computeOutput(view, target.plan().getLimit(), waitsForRows);
+        Optional<Batch> states = stepper.computeOutput(view, target.plan().getLimit(), waitsForRows, memory);
         if (states.isEmpty()) {
             view.discardState();
             return CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE);
@@ -207,9 +249,17 @@ public final class Views {
         return CacheResult.of(summary.outcome(), summary.readRowCount(), List.of(states.get()));
     }
 
-    private CacheResult seedView(IncrementalView view, IncrementalView.Version version, List<Batch> seed) {
-        RetractableTable table = IncrementalView.createTable(version.plan(), seed);
-        Batch states = table.computeOriginalStates(version.plan().getLimit()).orElseThrow();
+    private CacheResult seedView(
+            IncrementalView view, IncrementalView.Version version, List<Batch> seed, MemoryBudget memory) {
+        RetractableTable table;
+        try (MemoryBudget copies = memory.createCopyBudget()) {
+            // The seed and the table exist together.
+            copies.createReservation()
+                    .resize(2 * seed.stream().mapToLong(Batch::getSizeInBytes).sum());
+            table = IncrementalView.createTable(version.plan(), seed);
+        }
+        Batch states = table.computeOriginalStates(version.plan().getLimit(), memory.createReservation()::resize)
+                .orElseThrow();
         CacheResult stored = view.accessState(() -> !view.hasState()
                         || view.getVersion()
                                 .cut()
@@ -218,12 +268,7 @@ public final class Views {
                 ? stepper.applyDelta(view, table, version, CacheResult.of(CacheOutcome.SEEDED))
                 : CacheResult.of(CacheOutcome.SEEDED));
         if (stored.hasOutput()) {
-            runInBackground(() -> stepper.requestDelta(
-                    version,
-                    List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())),
-                    null,
-                    false));
-            scheduleCheckpoint(view);
+            runInBackground(() -> stepper.preloadRows(version));
         } else {
             rejectView(view, stored.getOutcome());
         }
@@ -250,21 +295,38 @@ public final class Views {
                 return view.findReadAhead()
                         .filter(purpose ->
                                 demand.takeReadAheadTurn(view.getVersion().plan(), purpose))
-                        .map(purpose -> starter.readCube(view.getVersion(), purpose))
+                        .map(purpose -> {
+                            try (MemoryBudget memory = stepper.pool().createBudget()) {
+                                return starter.readCube(view.getVersion(), purpose, memory);
+                            }
+                        })
                         .orElse(CacheResult.of(CacheOutcome.REFRESHED));
             });
         }
     }
 
     private void sendCheckpoint(IncrementalView view, List<Member> standbys) {
-        view.copyState().ifPresent(copy -> {
-            byte[] states = BatchCodec.encodeTransient(copy.states());
-            if (states.length <= MAX_CHECKPOINT_BYTES) {
-                CacheRequest.Checkpoint checkpoint = new CacheRequest.Checkpoint(
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            createCheckpoint(view, memory)
+                    .filter(checkpoint -> checkpoint.states().length <= MAX_CHECKPOINT_BYTES)
+                    .ifPresent(checkpoint -> standbys.forEach(standby -> peers.sendCheckpoint(standby, checkpoint)));
+        } catch (PoolExhaustedException _) {
+            // The standbys keep their older states until the next turn.
+        }
+    }
+
+    /** The encoded states are reserved in {@code memory}. */
+    private static Optional<CacheRequest.Checkpoint> createCheckpoint(IncrementalView view, MemoryBudget memory) {
+        try (MemoryBudget copies = memory.createCopyBudget()) {
+            return view.copyState(copies).map(copy -> {
+                MemoryBudget.Reservation reservation = memory.createReservation();
+                reservation.resize(copy.states().getSizeInBytes());
+                byte[] states = BatchCodec.encodeTransient(copy.states());
+                reservation.resize(states.length);
+                return new CacheRequest.Checkpoint(
                         copy.version().cut(), copy.version().plan().getFragment(), states);
-                standbys.forEach(standby -> peers.sendCheckpoint(standby, checkpoint));
-            }
-        });
+            });
+        }
     }
 
     private void runInBackground(Supplier<CacheResult> work) {

@@ -5,6 +5,7 @@ import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.LocalWorker;
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -25,6 +26,7 @@ class IdleViewTest {
     private static final String PANEL = "SELECT count(*), sum(amount) FROM events WHERE t > now() - interval '5 days'";
 
     private final Random random = new Random(1);
+    private final MemoryPool pool = new MemoryPool(1 << 26, 1 << 26, null);
 
     @ParameterizedTest
     @CsvSource({"30, REFRESHED", "2, FROM_SEGMENTS"})
@@ -32,7 +34,7 @@ class IdleViewTest {
             throws IOException {
         try (TableFixture tables = new TableFixture(directory, 1 << 28);
                 LocalWorker worker = new LocalWorker(tables)) {
-            Views views = new Views(worker, tables.getContext().snapshots(), 1 << 20, _ -> {});
+            Views views = new Views(worker, tables.getContext().snapshots(), pool, 1 << 20, _ -> {});
             tables.appendRows("events", drawRows(1), _ -> false);
             checkRefresh(tables, views);
             checkRefresh(tables, views);
@@ -40,9 +42,9 @@ class IdleViewTest {
                     new IncrementalView.Version(tables.planView(PANEL, NOW), tables.getCut("events"));
             tables.replaceEvents(TimeRanges.NONE, drawRows(importAgeDays));
             tables.appendRows("events", drawRows(0), _ -> false);
-            ViewStepper stepper = new ViewStepper(worker, 1 << 20);
+            ViewStepper stepper = new ViewStepper(worker, pool, 1 << 20);
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> stepper.requestDelta(replaced, List.of(), null, false)
+                    .until(() -> stepper.requestDelta(replaced, List.of(), null, false, pool.createBudget())
                                     .getOutcome()
                             == CacheOutcome.CHANGES_UNAVAILABLE);
 
@@ -56,11 +58,11 @@ class IdleViewTest {
         return List.of(TableFixture.drawRow(random, 1, NOW - ageDays * 86_400 * SECOND));
     }
 
-    private static CacheOutcome checkRefresh(TableFixture tables, Views views) {
+    private CacheOutcome checkRefresh(TableFixture tables, Views views) {
         List<CacheOutcome> outcomes = new ArrayList<>();
         tables.checkQuery(PANEL, NOW, tables.getPositions(), (cut, fragment) -> {
-            CacheResult result =
-                    views.refreshView(new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null));
+            CacheResult result = views.refreshView(
+                    new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null), pool.createBudget());
             outcomes.add(result.getOutcome());
             return result.hasOutput() ? result.batches() : tables.scanTable(cut, fragment);
         });
