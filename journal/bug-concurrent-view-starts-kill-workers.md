@@ -1,13 +1,21 @@
-# Large views that start concurrently end the workers
+# Large views that started concurrently ended the workers
 
-- **Status:** Open.
 - **Found by:** a tester, which is a model.
-- **How it showed:** On a cluster with `--heap 5GiB`, 50 concurrent panels with 30,000 groups and 30 sums each ended both workers with `OutOfMemoryError` at their second execution.
-  With `sonmar.cache = off`, all executions succeeded.
-- **Cause,** from reading, without a heap dump: `maxStateBytes` bounds one view, and nothing bounds the total of those that are starting. A delta's budget is closed before the delta is applied.
-  `ViewStarter.installState`, `Views.seedView`, `Views.sendCheckpoint` and the decoding of a standby's state allocate without a reservation. New states count only at the next eviction, every 2 s.
-- **Tried:** Refusing a start when concurrent deltas over 1 MiB exceeded a limit, in `WorkerPeers` and in `installState`, and evicting as soon as a state was installed.
-  A worker still ran out of memory in the one run, so the change was not committed. It did not cover checkpoints, which copy and encode each new state, or outputs.
-- **Design,** not built: One reservation follows a state from its delta to its eviction, and grows before each allocation. It never waits, so it cannot deadlock.
-  A start that does not fit becomes a scan, and a checkpoint that does not fit is skipped, by the sender or the receiver. Small views have a reserve.
-- **Test:** `ViewHeapTest`. It is skipped if a worker exits or a panel fails or times out, and fails on a wrong answer.
+- **How it showed:** On a cluster with `--heap 5GiB`, 50 concurrent panels with 30,000 groups and 30 sums each ended both workers with `OutOfMemoryError`.
+- **Cause:** Heap dumps of the two workers, with 1,188 MiB each, showed three kinds of memory outside every budget.
+
+  | Holder | MiB |
+  | --- | --- |
+  | Replies that waited for their next page, as a batch and also as its slices | 123 and 248 |
+  | Copies of whole aggregation tables, for deltas and for the scans that replaced failed starts. Boxed decimals made a copy three times its table. | Over 300 each |
+  | States, which counted only at the next eviction, every 2 s | 205 and 89 |
+
+  A delta's budget was closed before the delta was applied or sent. Outputs, checkpoints, seeds and a standby's decoding had none.
+- **Fix:**
+  - Each of those is reserved in the cache's pool until it has been applied or sent. Small requests have that pool's reserve.
+  - A start that finds no room is a scan, and its next execution tries again. A refresh keeps its state, and retries for 5 s while it holds nothing, so it cannot deadlock. A checkpoint is skipped.
+  - A state counts as it grows, and triggers eviction. Eviction orders by size times idle time, so large views go before small ones.
+  - An aggregation copies its states one batch at a time (`StateSlices`).
+- **Tried:** A limit on concurrent deltas alone still lost a worker. With the reservations but without `StateSlices`, the workers survived with up to 965 MiB in use after a full collection; with both, 762 MiB. Each is one run.
+- **Cost:** The deltas of one start must together fit in 22.5% of `cache.heap-fraction`, which is 2.25 times the largest state. In a large serving group whose workers each have all groups, the largest view is therefore smaller.
+- **Test:** `ViewHeapTest`, `ViewMemoryTest`.
