@@ -4,5 +4,8 @@
 - **How it showed:** `jsonb_build_object('rows', jsonb_agg(...))` over 1.5M rows ended the gateway with `OutOfMemoryError`.
 - **Cause:** The function parsed the 57 MB of text into a tree many times as large, outside any budget.
 - **Fix:** The parser estimates the tree, and fails with `53200` beyond a third of the heap.
-- **What remains:** The bound holds for each value, and reserves nothing. Several large values that are parsed at once can still exhaust the heap.
-- **Test:** `AggregateHeapTest.refusesAJsonTreeThatExceedsTheHeap`, which fails without the fix.
+- **Several at once:** That bound reserved nothing, so 16 such queries still ended the gateway. Each parse now reserves as it allocates, the text before it is decoded.
+  Up to 256 KiB needs no reservation; larger trees share 1/16 of the heap, and those that do not fit take turns, for at most 2 minutes. The holder of the turn
+  needs nothing from the pool, so there is no deadlock. `jsonb_array_elements` and its relatives no longer box their rows.
+- **Cost:** Trees above the pool are parsed one at a time on a node. The arguments of one call share the third of the heap, and a text above 1/12 of the heap is refused.
+- **Tests:** `refusesAJsonTreeThatExceedsTheHeap` and `survivesConcurrentLargeJsonTrees` of `AggregateHeapTest`.

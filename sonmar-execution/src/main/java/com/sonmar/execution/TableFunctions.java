@@ -47,8 +47,7 @@ final class TableFunctions {
                     "jsonb_each",
                     "jsonb_each_text",
                     "jsonb_object_keys" ->
-                Source.Local.of(
-                        unnestArrays(JsonbRows.createColumns(node.function(), arguments.getFirst(), types), types));
+                Source.Local.of(JsonbRows.createRows(node.function(), arguments.getFirst(), types));
             default -> Source.Local.of(Batch.concatenate(types, resolver.evaluate(node.function(), arguments)));
         };
     }

@@ -1,16 +1,18 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,23 +72,33 @@ class AggregateHeapTest {
         }
     }
 
-    /** An open bug that depends on timing, so the test is skipped where it shows, and may pass. */
-    @Test
-    void survivesConcurrentLargeJsonTrees() throws IOException {
+    /** Each tree takes over a quarter of the gateway's heap. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "jsonb_array_length(value)",
+                "jsonb_array_length(jsonb_build_object('rows', value) -> 'rows')",
+                "(SELECT count(*) FROM jsonb_array_elements(value))"
+            })
+    void survivesConcurrentLargeJsonTrees(String expression) throws InterruptedException, ExecutionException {
         String query =
-                "SELECT jsonb_array_length(jsonb_agg(('[' || repeat('{},', 99) || '{}]')::jsonb)) FROM generate_series(1, 20000) n";
+                "SELECT %s FROM (SELECT jsonb_agg(('[' || repeat('{},', 99) || '{}]')::jsonb) AS value FROM generate_series(1, 20000) n) q"
+                        .formatted(expression);
+        Callable<String> client = () -> {
+            try {
+                return cluster.queryRows(query).getFirst().getFirst();
+            } catch (SQLException e) {
+                return e.getSQLState();
+            }
+        };
+        List<String> outcomes = new ArrayList<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int index = 0; index < 16; index++) {
-                var _ = executor.submit(() -> cluster.queryRows(query));
+            for (Future<String> outcome : executor.invokeAll(Collections.nCopies(16, client))) {
+                outcomes.add(outcome.get());
             }
         }
 
-        assumeFalse(
-                Files.readString(cluster.getProcesses()
-                                .getNode(TestCluster.FIRST_GATEWAY)
-                                .logFile())
-                        .contains("OutOfMemoryError"),
-                "expected failure: parsed jsonb values reserve no memory");
+        assertThat(outcomes).contains("20000").isSubsetOf("20000", "53200");
         assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 

@@ -131,7 +131,7 @@ public enum CollectingAggregate {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException("field name must not be null");
             }
             // Enforces jsonb's limits on key length and nesting depth.
-            Jsonb.parse("{" + formatKey(keys, row) + values.getObject(row) + "}");
+            Jsonb.checkText("{" + formatKey(keys, row) + values.getObject(row) + "}");
         }
         memory.grow(BOXED_VALUE_BYTES * rows.length);
         int[] memberRows = sortMembers(keys, rows);

@@ -93,11 +93,11 @@ public final class BinaryFormat {
             case JSONB -> {
                 check(input.get() == JSONB_VERSION, type, "the version is not " + JSONB_VERSION);
                 yield ByteString.ofUtf8(
-                        Jsonb.format(Jsonb.parse(readText(type, input).toString())));
+                        Jsonb.normalizeText(readText(type, input).toString()));
             }
             case JSON -> {
                 ByteString text = readText(type, input);
-                Jsonb.parse(text.toString());
+                Jsonb.checkText(text.toString());
                 yield text;
             }
             case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> Long.valueOf(Integer.toUnsignedLong(input.getInt()));

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,6 @@ public final class Jsonb {
     /** Numbers are stored without an exponent, so the 8 characters of 1e131071 become 131,072 digits. */
     private static final long MAX_EXPANDED_DIGIT_COUNT = 16 << 20;
 
-    private static final long MAX_TREE_BYTES = Runtime.getRuntime().maxMemory() / 3;
-
     /** The estimated heap of one value, and of one member's key and entry, besides their characters. */
     private static final int VALUE_BYTES = 56;
 
@@ -49,29 +48,59 @@ public final class Jsonb {
 
     /** What one call of {@link #parse} has allocated. */
     private static final class TreeSize {
-        private long byteCount;
+        private final JsonbMemory memory;
         private long expandedDigitCount;
 
-        void addBytes(int addedBytes) {
-            byteCount += addedBytes;
-            if (byteCount > MAX_TREE_BYTES) {
-                throw SqlState.OUT_OF_MEMORY.toException(
-                        "a parsed jsonb value needs more than %d bytes; compute a smaller value, or give the node more heap",
-                        MAX_TREE_BYTES);
-            }
+        TreeSize(JsonbMemory memory) {
+            this.memory = memory;
         }
 
-        long addExpandedDigits(int addedCount) {
+        void addBytes(int addedBytes) {
+            memory.addTreeBytes(addedBytes);
+        }
+
+        void addExpandedDigits(int addedCount) {
             expandedDigitCount += addedCount;
-            return expandedDigitCount;
+            if (expandedDigitCount > MAX_EXPANDED_DIGIT_COUNT) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                        "jsonb value exceeds a limit: its exponents add more than %d digits", MAX_EXPANDED_DIGIT_COUNT);
+            }
+            memory.addText(addedCount);
         }
     }
 
     private Jsonb() {}
 
-    public static Object parse(String text) {
+    /** Returns {@code text} as {@code jsonb} stores it. */
+    public static String normalizeText(String text) {
+        return mapTree(text, Jsonb::format);
+    }
+
+    /** Throws the error of {@link #parse}, if there is one. */
+    public static void checkText(String text) {
+        mapTree(text, Jsonb::getTypeName);
+    }
+
+    /** Returns {@code function} of the tree of {@code text}. The result must not keep an array or object of that tree. */
+    public static <T> T mapTree(String text, Function<Object, T> function) {
+        try (JsonbMemory memory = new JsonbMemory()) {
+            return function.apply(parse(text, memory));
+        }
+    }
+
+    /** Like {@link #mapTree(String, Function)}, but reserves memory before it decodes {@code text}. */
+    public static <T> T mapTree(ByteString text, Function<Object, T> function) {
+        try (JsonbMemory memory = new JsonbMemory()) {
+            memory.expectText(text.bytes().length);
+            return function.apply(parse(text.toString(), memory));
+        }
+    }
+
+    /** Returns a tree that may be used until {@code memory} is closed. */
+    public static Object parse(String text, JsonbMemory memory) {
+        memory.addText(text.length());
         try (JsonParser parser = FACTORY.createParser(text)) {
-            Object tree = readValue(parser, parser.nextToken(), new TreeSize());
+            Object tree = readValue(parser, parser.nextToken(), new TreeSize(memory));
             if (parser.nextToken() != null) {
                 throw new IOException("more than one JSON value");
             }
@@ -155,9 +184,8 @@ public final class Jsonb {
     private static BigDecimal parseNumber(String text, TreeSize size) {
         BigDecimal number = Numerics.parse(text);
         int addedCount = Math.max(number.precision(), number.scale()) - text.length();
-        if (addedCount > 0 && size.addExpandedDigits(addedCount) > MAX_EXPANDED_DIGIT_COUNT) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
-                    "jsonb value exceeds a limit: its exponents add more than %d digits", MAX_EXPANDED_DIGIT_COUNT);
+        if (addedCount > 0) {
+            size.addExpandedDigits(addedCount);
         }
         return number;
     }

@@ -35,9 +35,12 @@ public final class JsonbSortKey {
 
     private JsonbSortKey() {}
 
-    public static ByteString encode(String text) {
+    public static ByteString encode(ByteString text) {
+        return Jsonb.mapTree(text, JsonbSortKey::encodeTree);
+    }
+
+    private static ByteString encodeTree(Object tree) {
         JsonbSortKey key = new JsonbSortKey();
-        Object tree = Jsonb.parse(text);
         if (tree.equals(List.of())) {
             key.writeTag(Tag.TOP_LEVEL_EMPTY_ARRAY);
         } else {

@@ -137,9 +137,9 @@ public final class TextFormat {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type.kind(), text, zone, nowMicros);
             case INTERVAL -> IntervalParser.parse(text);
             case BYTEA -> new ByteString(ByteStringText.parseBytea(text));
-            case JSONB -> ByteString.ofUtf8(Jsonb.format(Jsonb.parse(text)));
+            case JSONB -> ByteString.ofUtf8(Jsonb.normalizeText(text));
             case JSON -> {
-                Jsonb.parse(text);
+                Jsonb.checkText(text);
                 yield ByteString.ofUtf8(text);
             }
             case OID -> {

@@ -201,7 +201,7 @@ final class JsonPathParser {
     private Object parseLiteral() {
         String literal = expect(LITERAL);
         try {
-            return Jsonb.parse(literal);
+            return Jsonb.mapTree(literal, scalar -> scalar);
         } catch (SonmarException _) {
             // A path's strings have more escapes than JSON's.
             throw createUnsupportedError(literal);

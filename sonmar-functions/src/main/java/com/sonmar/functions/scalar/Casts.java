@@ -70,7 +70,7 @@ public final class Casts {
             case BOOLEAN -> Kernels.IDENTITY;
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> convertExactNumber(source, target);
             case REAL, DOUBLE -> convertFloatingPoint(source, target);
-            case JSONB -> Kernels.mapRows(target, row -> convertJsonb(Jsonb.parse(row.getText(0)), target));
+            case JSONB -> Kernels.mapRows(target, row -> convertJsonb(JsonbFunctions.readTree(row, 0), target));
             default -> convertDateTime(source.kind(), target.kind(), SqlTimeZone.of(context.timeZone()));
         };
     }

@@ -6,6 +6,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -197,6 +198,6 @@ final class ComparisonFunctions {
                 ? elements.stream()
                         .map(element -> element == null ? null : encodeJsonb(element))
                         .toList()
-                : JsonbSortKey.encode(value.toString());
+                : JsonbSortKey.encode((ByteString) value);
     }
 }

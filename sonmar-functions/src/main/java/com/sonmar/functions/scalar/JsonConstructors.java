@@ -11,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.Jsonb;
+import com.sonmar.functions.format.JsonbMemory;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.util.List;
@@ -77,12 +78,14 @@ final class JsonConstructors {
                 .implement(site -> {
                     JsonConstructors writer = new JsonConstructors(new TextFormat(site.context()));
                     return Kernels.mapNullableRows(result, row -> {
+                        JsonbMemory memory =
+                                result.equals(JSONB) ? row.reserveJsonText(0, row.getArgumentCount()) : null;
                         String json = function.apply(
                                 writer,
                                 IntStream.range(0, row.getArgumentCount())
                                         .mapToObj(i -> new Value(site.getType(i), row.findObject(i)))
                                         .toList());
-                        return json != null && result.equals(JSONB) ? Jsonb.format(Jsonb.parse(json)) : json;
+                        return json != null && memory != null ? Jsonb.format(Jsonb.parse(json, memory)) : json;
                     });
                 });
     }

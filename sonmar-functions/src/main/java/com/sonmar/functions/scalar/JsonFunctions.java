@@ -88,7 +88,7 @@ final class JsonFunctions {
             JsonSlice value = JsonSlice.of(bytes, 0, bytes.length);
             if (!(entrySize == 1 ? value.isArray() : value.isObject())) {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                        "cannot call %s on a JSON %s", name, Jsonb.getTypeName(Jsonb.parse(row.getText(0))));
+                        "cannot call %s on a JSON %s", name, Jsonb.getTypeName(JsonbFunctions.readTree(row, 0)));
             }
             return Lists.partition(value.listChildren(), entrySize).stream()
                     .map(column)

@@ -79,7 +79,7 @@ record JsonSlice(byte[] data, int start, int end) {
         }
         byte[] content = Arrays.copyOfRange(data, start + 1, end - 1);
         return Bytes.contains(content, (byte) '\\')
-                ? ByteString.ofUtf8((String) Jsonb.parse(toJson().toString()))
+                ? Jsonb.mapTree(toJson().toString(), text -> ByteString.ofUtf8((String) text))
                 : new ByteString(content);
     }
 

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.Jsonb;
+import com.sonmar.functions.format.JsonbMemory;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -38,11 +39,12 @@ final class JsonbFunctions {
         for (DataType type : List.of(DataType.JSON, JSONB)) {
             registry.defineBoxed(type + "_typeof", List.of(type), TEXT, row -> Jsonb.getTypeName(readTree(row, 0)));
             registry.defineBoxed(type + "_array_length", List.of(type), INTEGER, row -> {
-                if (readTree(row, 0) instanceof List<?> elements) {
+                Object tree = readTree(row, 0);
+                if (tree instanceof List<?> elements) {
                     return elements.size();
                 }
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                        "cannot get array length of a JSON %s", Jsonb.getTypeName(readTree(row, 0)));
+                        "cannot get array length of a JSON %s", Jsonb.getTypeName(tree));
             });
         }
     }
@@ -53,8 +55,10 @@ final class JsonbFunctions {
         return tree instanceof Map<?, ?> members ? members.keySet() : toElements(tree);
     }
 
+    /** The tree may be used until {@code row} moves. */
     static Object readTree(Row row, int argument) {
-        return Jsonb.parse(row.getText(argument));
+        JsonbMemory memory = row.reserveJsonText(argument, argument + 1);
+        return Jsonb.parse(row.getText(argument), memory);
     }
 
     /** PostgreSQL stores a top-level scalar as an array of one element, and some operators treat it as one. */

@@ -279,15 +279,16 @@ final class Kernels {
     private static Vector applyToRows(
             DataType resultType, RowFunction function, Vector[] arguments, boolean @Nullable [] skipped, int count) {
         VectorBuilder results = VectorBuilder.createBounded(resultType, count, List.of(arguments));
-        Row row = new Row(arguments);
-        for (int i = 0; i < count; i++) {
-            row.moveTo(i);
-            switch (skipped != null && skipped[i] ? null : function.apply(row)) {
-                case null -> results.appendNull();
-                case String text -> results.appendObject(ByteString.ofUtf8(text));
-                case Boolean flag -> results.appendLong(flag ? 1 : 0);
-                case Integer number -> results.appendLong(number);
-                case Object value -> results.appendObject(value);
+        try (Row row = new Row(arguments)) {
+            for (int i = 0; i < count; i++) {
+                row.moveTo(i);
+                switch (skipped != null && skipped[i] ? null : function.apply(row)) {
+                    case null -> results.appendNull();
+                    case String text -> results.appendObject(ByteString.ofUtf8(text));
+                    case Boolean flag -> results.appendLong(flag ? 1 : 0);
+                    case Integer number -> results.appendLong(number);
+                    case Object value -> results.appendObject(value);
+                }
             }
         }
         return results.build();

@@ -8,6 +8,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Interval;
+import com.sonmar.functions.format.JsonbMemory;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -15,16 +16,41 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The arguments of a call in the current row. The typed accessors require a non-null value. */
-final class Row {
+final class Row implements AutoCloseable {
     private final Vector[] arguments;
     private int index;
+    private @Nullable JsonbMemory jsonbMemory;
 
     Row(Vector[] arguments) {
         this.arguments = arguments;
     }
 
     void moveTo(int newIndex) {
+        close();
         index = newIndex;
+    }
+
+    /** Releases the memory of this row's trees. */
+    @Override
+    public void close() {
+        if (jsonbMemory != null) {
+            jsonbMemory.close();
+        }
+    }
+
+    /** Returns the memory of this row's trees, after reserving for the text of the given arguments. */
+    JsonbMemory reserveJsonText(int startArgument, int endArgument) {
+        if (jsonbMemory == null) {
+            jsonbMemory = new JsonbMemory();
+        }
+        long length = 0;
+        for (int argument = startArgument; argument < endArgument; argument++) {
+            if (arguments[argument] instanceof BinaryVector vector && !vector.isNull(index)) {
+                length += vector.getEnd(index) - vector.getStart(index);
+            }
+        }
+        jsonbMemory.expectText(length);
+        return jsonbMemory;
     }
 
     int getArgumentCount() {
