@@ -1,0 +1,76 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.metadata.Role;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Large definitions behind a pinned cut do not exhaust the smallest heap of a metadata node. */
+class MetadataHeapTest {
+    @AutoClose
+    private final TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1)
+            .addJvmOption(Role.METADATA, "-Xmx128m")
+            .putSetting("cut.retention", "1s"));
+
+    private final Random random = new Random(1);
+
+    @Test
+    void refusesLargeViewsUntilTheirVersionsExpire() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("CREATE TABLE events (id int) WITH (buckets = 2)");
+            try (SqlClient reader = new SqlClient(cluster.openConnection())) {
+                reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+                reader.queryValue("SELECT count(*) FROM events");
+
+                assertThat(replaceViewUntilRefused(client)).isGreaterThan(80);
+
+                client.execute("BEGIN");
+                client.execute("INSERT INTO events VALUES (0)");
+                client.execute(createViewStatement(-1));
+                client.assertFails("53200", "COMMIT");
+                client.execute("CREATE TABLE other (id int) WITH (buckets = 2)");
+                client.execute("INSERT INTO events VALUES (1)");
+                client.execute("CALL sonmar.tier('events')");
+                client.execute("DROP TABLE other");
+                assertThat(client.queryValue("SELECT count(*) FROM events")).isEqualTo("1");
+                cluster.restartNode("metadata-1");
+            }
+
+            await().atMost(Duration.ofMinutes(3))
+                    .pollInterval(Duration.ofSeconds(1))
+                    .ignoreExceptionsInstanceOf(SQLException.class)
+                    .untilAsserted(() -> client.execute(createViewStatement(-2)));
+            assertThat(client.queryValue("SELECT version FROM large")).isEqualTo("-2");
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
+    /** Returns how many replacements succeeded. */
+    private int replaceViewUntilRefused(SqlClient client) throws SQLException {
+        for (int version = 0; version < 500; version++) {
+            try {
+                client.execute(createViewStatement(version));
+            } catch (SQLException e) {
+                assertThat(e.getMessage()).contains("the catalog is full");
+                assertThat(e.getSQLState()).isEqualTo("53200");
+                assertThat(client.queryValue("SELECT version FROM large")).isEqualTo(Integer.toString(version - 1));
+                return version;
+            }
+        }
+        throw new AssertionError("no replacement was refused");
+    }
+
+    private String createViewStatement(int version) {
+        byte[] bytes = new byte[300_000];
+        random.nextBytes(bytes);
+        return "CREATE OR REPLACE VIEW large AS SELECT %d AS version, '%s'::text AS body"
+                .formatted(version, Base64.getEncoder().encodeToString(bytes));
+    }
+}
