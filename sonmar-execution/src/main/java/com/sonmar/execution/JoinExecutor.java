@@ -7,6 +7,7 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.HashPartitioner;
+import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -77,8 +78,7 @@ final class JoinExecutor {
         Optional<JoinSideCache.RowsKey> cacheKey = runner.getJoinSides().findKey(buildSide);
         Batch cached = cacheKey.flatMap(runner.getJoinSides()::findRows).orElse(null);
         if (cached != null && runner.getBuildQuota().tryReserve(Batches.getFlatSizeInBytes(cached))) {
-            return new Sides(prepareProbe(joinType, probe, cached), cached, buildSide.getTypes(), buildsLeft, condition)
-                    .join(joinType);
+            return joinBuildRows(joinType, probe, cached, buildSide.getTypes(), buildsLeft, condition);
         }
         List<Comparison> keys = partitionLevel <= HashPartitioner.MAX_LEVEL
                 ? BroadcastJoin.findKeys(condition, left.getTypes().size())
@@ -117,8 +117,29 @@ final class JoinExecutor {
                 ? Batches.encodeDictionaries(collected)
                 : collected;
         cacheKey.ifPresent(key -> runner.getJoinSides().putRows(key, build));
-        return new Sides(prepareProbe(joinType, probe, build), build, buildSide.getTypes(), buildsLeft, condition)
-                .join(joinType);
+        return joinBuildRows(joinType, probe, build, buildSide.getTypes(), buildsLeft, condition);
+    }
+
+    private PipelineRelation joinBuildRows(
+            JoinType joinType,
+            PipelineRelation probe,
+            Batch build,
+            List<DataType> buildTypes,
+            boolean buildsLeft,
+            Expression condition) {
+        ComputedBuildKeys keys = new ComputedBuildKeys(
+                condition, (buildsLeft ? buildTypes : probe.getTypes()).size(), buildTypes, buildsLeft);
+        if (!keys.outgrowRows(build, Projection.getMaxGrowthBytes(runner.getBudget()), context)) {
+            return new Sides(prepareProbe(joinType, probe, build), build, buildTypes, buildsLeft, condition)
+                    .join(joinType);
+        }
+        PipelineRelation keyedBuild = keys.appendKeys(build);
+        return keys.removeKeys(executeJoin(
+                joinType,
+                buildsLeft ? keyedBuild : probe,
+                buildsLeft ? probe : keyedBuild,
+                keys.rewriteCondition(),
+                buildsLeft));
     }
 
     /**

@@ -209,8 +209,8 @@ final class PartitionedJoin {
                     partitionRows(right, right.selectColumns(usedColumns, left.getColumnCount()), budget);
             long buildBytes = IntStream.range(0, HashPartitioner.PARTITION_COUNT)
                     .mapToLong(index -> Math.min(
-                            leftPartitions.get(index).rows.getSizeInBytes(),
-                            rightPartitions.get(index).rows.getSizeInBytes()))
+                            leftPartitions.get(index).getBuildBytes(),
+                            rightPartitions.get(index).getBuildBytes()))
                     .max()
                     .orElseThrow();
             HashPartitioner.forEachPartition(BUILD_SIZE_FACTOR * buildBytes, budget, index -> {
@@ -242,11 +242,16 @@ final class PartitionedJoin {
         runner.readRows(
                 side.rows(),
                 branch -> Plans.rewriteAll(expressions, expression -> branch.bindExpression(expression, context)),
-                batch -> new HashPartitioner(level)
-                        .splitRows(
-                                Batches.sliceColumns(batch, 0, types.size()),
-                                batch.selectColumns(keyColumns).columns(),
-                                (rows, index) -> partitions.get(index).addRows(rows)));
+                batch -> {
+                    long keyBytesPerRow = Batches.sliceColumns(batch, types.size(), expressions.size())
+                                    .getSizeInBytes()
+                            / Math.max(1, batch.rowCount());
+                    new HashPartitioner(level)
+                            .splitRows(
+                                    Batches.sliceColumns(batch, 0, types.size()),
+                                    batch.selectColumns(keyColumns).columns(),
+                                    (rows, index) -> partitions.get(index).addRows(rows, keyBytesPerRow));
+                });
         partitions.forEach(Partition::flushRows);
         return partitions;
     }
@@ -259,18 +264,26 @@ final class PartitionedJoin {
         private int pieceRowCount;
         private long pieceBytes;
 
+        /** The size of the computed keys, which are not stored. */
+        private long keyBytes;
+
         Partition(List<DataType> types, SpillBuffer rows) {
             this.types = types;
             this.rows = rows;
         }
 
-        synchronized void addRows(Batch piece) {
+        synchronized void addRows(Batch piece, long keyBytesPerRow) {
+            keyBytes += keyBytesPerRow * piece.rowCount();
             pieces.add(piece);
             pieceRowCount += piece.rowCount();
             pieceBytes += Batches.getFlatSizeInBytes(piece);
             if (pieceRowCount >= MIN_BATCH_ROW_COUNT || pieceBytes >= MIN_BATCH_BYTES) {
                 flushRows();
             }
+        }
+
+        synchronized long getBuildBytes() {
+            return rows.getSizeInBytes() + keyBytes;
         }
 
         void flushRows() {

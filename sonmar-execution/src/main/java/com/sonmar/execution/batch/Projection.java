@@ -1,9 +1,13 @@
 package com.sonmar.execution.batch;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.Representation;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.Evaluator;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -34,6 +38,24 @@ public final class Projection {
         for (int index = 0; index < isComputed.length; index++) {
             isComputed[index] = !(expressions.get(index) instanceof Expression.ColumnReference);
         }
+    }
+
+    /** Returns whether the values of {@code expression} may be far longer than the columns that it reads. */
+    public static boolean canOutgrowInput(Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnReference _ -> false;
+            case Expression.Constant constant ->
+                constant.value().object() instanceof ByteString text
+                        && text.bytes().length > GrowthLimit.MAX_ROW_GROWTH_BYTES;
+            default ->
+                expression.type().getRepresentation() == Representation.BYTES
+                        || expression.type().elementType() != null;
+        };
+    }
+
+    /** Returns by how much computed values may exceed their rows before an operator divides those. It holds on every node. */
+    public static long getMaxGrowthBytes(MemoryBudget budget) {
+        return Math.min(MAX_COMPUTED_BYTES / 2, budget.getLimitBytes() / 64);
     }
 
     public Batch evaluate(Batch input) {

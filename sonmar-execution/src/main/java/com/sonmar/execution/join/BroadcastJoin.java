@@ -3,8 +3,10 @@ package com.sonmar.execution.join;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.key.GroupIndex;
@@ -95,8 +97,19 @@ public final class BroadcastJoin {
 
         @Override
         public void accept(Batch probe) {
+            Batch keyValues;
+            try {
+                keyValues = probeKeys.evaluate(probe);
+            } catch (VectorTooLargeException e) {
+                if (probe.rowCount() <= 1) {
+                    throw e;
+                }
+                Batches.splitByRowCount(probe, Math.ceilDiv(probe.rowCount(), 4))
+                        .forEach(this::accept);
+                return;
+            }
             boolean[] isMatched = new boolean[joinType == JoinType.INNER ? 0 : probe.rowCount()];
-            findPairs(probe, isMatched);
+            findPairs(probe, keyValues, isMatched);
             if (joinType == JoinType.INNER) {
                 return;
             }
@@ -111,9 +124,9 @@ public final class BroadcastJoin {
             }
         }
 
-        private void findPairs(Batch probe, boolean[] isMatched) {
+        private void findPairs(Batch probe, Batch keyValues, boolean[] isMatched) {
             int[] keyIds = pool.getScratchInts(probe.rowCount());
-            index.getKeys().findIds(probeKeys.evaluate(probe), keyIds);
+            index.getKeys().findIds(keyValues, keyIds);
             if (rangeValue != null) {
                 findRangePairs(probe, keyIds, (LongVector) rangeValue.evaluate(probe), isMatched);
             } else if (index.hasUniqueKeys() || (!outputsPairs && residual == null)) {

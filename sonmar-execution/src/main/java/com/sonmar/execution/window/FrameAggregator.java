@@ -16,6 +16,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +39,8 @@ final class FrameAggregator {
                 context);
     }
 
-    Vector aggregateFrames(List<Ranges> frames) {
+    /** {@code sizeCheck} gets the size of the rows' states as they grow. */
+    Vector aggregateFrames(List<Ranges> frames, MemoryBudget budget, LongConsumer sizeCheck) {
         // Consecutive rows with equal frames share one result, whose key is the first of those rows.
         int[] firstRows = IntStream.range(0, rows.rowCount())
                 .filter(row -> row == 0 || !isSameAsPrevious(frames, row))
@@ -47,11 +49,7 @@ final class FrameAggregator {
                 .map(part ->
                         new Ranges(selectElements(part.starts(), firstRows), selectElements(part.ends(), firstRows)))
                 .toList();
-        GroupTable level = aggregator.createTable();
-        for (Batch batch : Batches.splitRows(Batches.appendRowNumbers(rows, 0)).readAll()) {
-            aggregator.addRows(level, batch);
-            memory.resize(level.getSizeInBytes());
-        }
+        GroupTable level = aggregateRows(budget, sizeCheck);
         GroupTable results = aggregator.createTable();
         boolean hasRemainingRows = true;
         while (hasRemainingRows) {
@@ -75,6 +73,18 @@ final class FrameAggregator {
             }
         }
         return expandResults(results.getResults(), firstRows);
+    }
+
+    /** Returns the state of each row. */
+    private GroupTable aggregateRows(MemoryBudget budget, LongConsumer sizeCheck) {
+        GroupTable leaves = aggregator.createTable();
+        Batches.splitRows(Batches.appendRowNumbers(rows, 0))
+                .forEach(batch -> aggregator.splitRows(batch, leaves::getGroupCount, budget, slice -> {
+                    aggregator.addRows(leaves, slice);
+                    sizeCheck.accept(leaves.getSizeInBytes());
+                    memory.resize(leaves.getSizeInBytes());
+                }));
+        return leaves;
     }
 
     /** Merges the nodes at the edges of each range that have no sibling in it, and moves the ranges to the parent level. */

@@ -6,6 +6,7 @@ import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -15,6 +16,7 @@ import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.plan.WindowCall;
@@ -32,11 +34,13 @@ import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Computes the calls of one window over whole partitions. */
 public final class WindowEvaluator {
     private static final int NO_ROW = -1;
+    private static final int SPLIT_PART_COUNT = 8;
     /** The indexes of partitions, peer groups and frames. */
     private static final long INDEX_BYTES_PER_ROW = 64;
 
@@ -45,9 +49,11 @@ public final class WindowEvaluator {
 
     private final Partitions partitions;
     private final Frames frames;
+    private final MemoryBudget budget;
 
-    private WindowEvaluator(PlanNode.Window window, Batch rows, EvaluationContext context) {
+    private WindowEvaluator(PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
         this.rows = rows;
+        this.budget = budget;
         this.context = context;
 
         partitions = new Partitions(rows, window);
@@ -63,11 +69,32 @@ public final class WindowEvaluator {
             Consumer<Batch> output) {
         List<SortKey> partitionKeys =
                 window.getSortKeys().subList(0, window.partitionColumns().size());
-        new SortedGroups(window.input().getOutputTypes(), partitionKeys, budget)
-                .readGroups(
-                        sortedRows,
-                        partitions -> Batches.splitRows(appendResults(window, partitions, context, budget))
-                                .forEach(output));
+        SortedGroups groups = new SortedGroups(window.input().getOutputTypes(), partitionKeys, budget);
+        groups.readGroups(
+                sortedRows,
+                partitions -> evaluatePartitions(
+                        partitions, groups, rows -> appendResults(window, rows, context, budget), output));
+    }
+
+    /** Evaluates fewer partitions at a time for as long as their computed arguments are too long. */
+    private static void evaluatePartitions(
+            Batch rows, SortedGroups groups, UnaryOperator<Batch> evaluator, Consumer<Batch> output) {
+        Batch results;
+        try {
+            results = evaluator.apply(rows);
+        } catch (VectorTooLargeException e) {
+            int[] starts = groups.findStarts(rows);
+            if (starts.length <= 1) {
+                throw e;
+            }
+            int step = Math.ceilDiv(starts.length, SPLIT_PART_COUNT);
+            for (int index = 0; index < starts.length; index += step) {
+                int end = index + step < starts.length ? starts[index + step] : rows.rowCount();
+                evaluatePartitions(rows.slice(starts[index], end), groups, evaluator, output);
+            }
+            return;
+        }
+        Batches.splitRows(results).forEach(output);
     }
 
     /** Estimates the memory of {@link #evaluateStream} for small partitions, of which it holds up to two batches. */
@@ -81,12 +108,13 @@ public final class WindowEvaluator {
             PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
         try (MemoryBudget.Reservation memory = budget.createReservation()) {
             memory.resize(INDEX_BYTES_PER_ROW * rows.rowCount());
-            WindowEvaluator evaluator = new WindowEvaluator(window, rows, context);
+            WindowEvaluator evaluator = new WindowEvaluator(window, rows, context, budget);
             List<Vector> columns = new ArrayList<>(rows.columns());
             for (WindowCall call : window.calls()) {
                 Cancellation.checkInterrupted();
-                try (MemoryBudget.Reservation callMemory = budget.createReservation()) {
-                    columns.add(evaluator.evaluateCall(call, callMemory));
+                try (MemoryBudget.Reservation callMemory = budget.createReservation();
+                        MemoryBudget.Reservation argumentMemory = budget.createReservation()) {
+                    columns.add(evaluator.evaluateCall(call, callMemory, argumentMemory));
                 }
                 memory.grow(columns.getLast().getSizeInBytes());
             }
@@ -94,8 +122,10 @@ public final class WindowEvaluator {
         }
     }
 
-    private Vector evaluateCall(WindowCall call, MemoryBudget.Reservation memory) {
+    private Vector evaluateCall(
+            WindowCall call, MemoryBudget.Reservation memory, MemoryBudget.Reservation argumentMemory) {
         AggregateCall function = call.function();
+        UnaryOperator<Batch> toArguments = input -> evaluateArguments(function, input, argumentMemory);
         return switch (function.function()) {
             case "row_number" -> mapToLongs(row -> row - partitions.getStart(row) + 1);
             case "rank" -> mapToLongs(row -> countRowsBefore(row, 0) + 1);
@@ -103,16 +133,19 @@ public final class WindowEvaluator {
             case "percent_rank" ->
                 mapToDoubles(row -> countRowsBefore(row, 0) / Math.max(1.0, getPartitionSize(row) - 1));
             case "cume_dist" -> mapToDoubles(row -> countRowsBefore(row, 1) / (double) getPartitionSize(row));
-            case "ntile" -> computeTiles(evaluateArguments(function).getColumn(0));
-            case "lag" -> shiftValues(function, -1, memory);
-            case "lead" -> shiftValues(function, 1, memory);
+            case "ntile" -> computeTiles(toArguments.apply(rows).getColumn(0));
+            case "lag" -> shiftValues(function, toArguments.apply(rows), -1, memory);
+            case "lead" -> shiftValues(function, toArguments.apply(rows), 1, memory);
             case "first_value", "last_value", "nth_value" ->
-                selectFrameValues(function, frames.computeFrames(call), memory);
+                selectFrameValues(function, toArguments.apply(rows), frames.computeFrames(call), memory);
             default ->
                 CollectingAggregate.find(function.function()) instanceof CollectingAggregate aggregate
-                        ? collectFrames(aggregate, function, frames.computeFrames(call), memory)
+                        ? collectFrames(aggregate, function, toArguments, frames.computeFrames(call), memory)
                         : new FrameAggregator(function, rows, context, memory)
-                                .aggregateFrames(frames.computeFrames(call));
+                                .aggregateFrames(
+                                        frames.computeFrames(call),
+                                        budget,
+                                        stateBytes -> checkGrowth(function, stateBytes));
         };
     }
 
@@ -138,8 +171,8 @@ public final class WindowEvaluator {
     }
 
     /** The arguments are the value, the distance and the default. */
-    private Vector shiftValues(AggregateCall function, int direction, MemoryBudget.Reservation memory) {
-        Batch arguments = evaluateArguments(function);
+    private Vector shiftValues(
+            AggregateCall function, Batch arguments, int direction, MemoryBudget.Reservation memory) {
         LongVector distances = (LongVector) arguments.getColumn(1);
         VectorBuilder values = VectorBuilder.createChecked(function.type(), rows.rowCount(), memory::resize);
         for (int row = 0; row < rows.rowCount(); row++) {
@@ -155,8 +188,8 @@ public final class WindowEvaluator {
         return values.build();
     }
 
-    private Vector selectFrameValues(AggregateCall function, List<Ranges> parts, MemoryBudget.Reservation memory) {
-        Batch arguments = evaluateArguments(function);
+    private Vector selectFrameValues(
+            AggregateCall function, Batch arguments, List<Ranges> parts, MemoryBudget.Reservation memory) {
         boolean selectsLast = function.function().equals("last_value");
         VectorBuilder values = VectorBuilder.createChecked(function.type(), rows.rowCount(), memory::resize);
         for (int row = 0; row < rows.rowCount(); row++) {
@@ -177,13 +210,14 @@ public final class WindowEvaluator {
     private Vector collectFrames(
             CollectingAggregate aggregate,
             AggregateCall function,
+            UnaryOperator<Batch> toArguments,
             List<Ranges> parts,
             MemoryBudget.Reservation memory) {
         Expression filter = Objects.requireNonNullElse(function.filter(), Expressions.TRUE);
         int[] selected = new int[rows.rowCount()];
         int selectedCount =
                 ExpressionCompiler.compileFilter(filter, context).selectRows(rows, null, rows.rowCount(), selected);
-        Batch arguments = new Projection(function.arguments(), context).evaluate(rows.select(selected, selectedCount));
+        Batch arguments = toArguments.apply(rows.select(selected, selectedCount));
         IntUnaryOperator toSelectedRow = row -> {
             int index = Arrays.binarySearch(selected, 0, selectedCount, row);
             return index < 0 ? -index - 1 : index;
@@ -243,8 +277,35 @@ public final class WindowEvaluator {
         return partitions.getEnd(row) - partitions.getStart(row);
     }
 
-    private Batch evaluateArguments(AggregateCall function) {
-        return new Projection(function.arguments(), context).evaluate(rows);
+    private Batch evaluateArguments(AggregateCall function, Batch input, MemoryBudget.Reservation memory) {
+        Projection projection = new Projection(function.arguments(), context);
+        if (!canOutgrowRows(function)) {
+            return projection.evaluate(input);
+        }
+        List<Batch> slices = new ArrayList<>();
+        projection.evaluate(input, slice -> {
+            long sizeInBytes = memory.getSizeInBytes() + Batches.getFlatSizeInBytes(slice);
+            checkGrowth(function, sizeInBytes);
+            memory.resize(sizeInBytes);
+            slices.add(slice);
+        });
+        return Batch.concatenate(ColumnMapping.getTypes(function.arguments()), slices);
+    }
+
+    /** Throws {@link VectorTooLargeException} if fewer partitions should be evaluated at a time. Only the budget limits a single one. */
+    private void checkGrowth(AggregateCall function, long computedBytes) {
+        long growthBytes = computedBytes - Projection.getMaxGrowthBytes(budget);
+        if (growthBytes > 0
+                && canOutgrowRows(function)
+                && rows.rowCount() > 1
+                && partitions.getEnd(0) < rows.rowCount()
+                && growthBytes > rows.getSizeInBytes()) {
+            throw new VectorTooLargeException();
+        }
+    }
+
+    private static boolean canOutgrowRows(AggregateCall function) {
+        return function.arguments().stream().anyMatch(Projection::canOutgrowInput);
     }
 
     private Vector mapToLongs(IntToLongFunction function) {
