@@ -31,7 +31,7 @@ Evaluating the other writes at the first attempt's cut was rejected: a second co
 Four patches tried to prove particular retries with `TRUNCATE`, `DROP TABLE` or `DROP COLUMN` harmless, and each proof had a gap: a work table, an empty result, a renamed column.
 A retried copy with such DDL is now refused, unless it only reloads its target. The cost is that harmless retries are refused too, so the error tells whether the write is complete.
 
-`DestructiveRetryGuard` checks each commit. A message commits its DDL statement by statement, so `MessageRetryCheck` also looks up its keys before the first one runs. Separate messages and pipelines
+`DestructiveRetryGuard` checks each commit. A message or pipeline [commits its DDL with its writes](bug-failed-message-keeps-truncate.md), unless a statement needs an earlier commit, so `MessageRetryCheck` also looks up a message's keys before it runs. Separate messages
 show a key only after their earlier DDL has committed. If that has truncated the copy's target, a refusal would leave it empty, so the copy runs under `CopiedTableGuard`.
 
 ## What cannot be told apart
@@ -41,6 +41,9 @@ show a key only after their earlier DDL has committed. If that has truncated the
 | A retried script with a separate `DELETE` and a load; a late retry of the load after a deliberate `DELETE` | If the sessions of both attempts ran the same `DELETE` first, and rows are missing, the load fails with `0A000`. Otherwise it reports its count. |
 | The same with `TRUNCATE` | If the first attempt's session had truncated the table, the load belongs to the table's last `TRUNCATE`, and is stored again. It is never in the table twice. |
 | The same, if the load is an upload or has a connection of its own | The gateway sees exactly the requests of a late retry, which must not bring rows back. It reports its count. No fix exists: `TRUNCATE`, load, `TRUNCATE`, load on four connections is both histories, and one needs the rows while the other forbids them. |
+| `TRUNCATE report` and its rebuild in one message; a copy with a key and a `DELETE` of the source in the next | No fix exists. A retry and the job's next run, with a new key, send the same first message, which must commit before the key arrives. The next run needs the rebuild from the current source, and the retry forbids it. |
+| A retried copy, and then a `DELETE` of its source in another message | It deletes the current rows. The first attempt does the same if the rows arrive between its two messages, and a deliberate `DELETE` after a completed copy sends the same requests. |
+| `SELECT max(id)`, and then a retried copy beside a write of that value as a constant | It is stored. If the value is a watermark, that is wrong. If it records what the client saw, it is a new statement beside an old key, which is documented to run. The requests are the same, and the query may use another connection. |
 | An attempt died after the load, before or within a later `UPDATE` | The `UPDATE` has no identity, so the retry fails with `0A000`. A later `DELETE` runs again, [unless its cut matters](#two-cuts-in-one-retry). |
 | Other statements precede a stored load, and change its rows | It is another request: `0A000`. `40003` was rejected, because clients repeat it forever. |
 
@@ -62,6 +65,9 @@ show a key only after their earlier DDL has committed. If that has truncated the
 | `gen_random_uuid()` in `WITH ... VALUES` and `CREATE TABLE AS VALUES`; `random()` in `DO UPDATE ... WHERE` | Run: each row has its own value. The last is refused as not supported. |
 | `ON CONFLICT` over a buffered row that another session deletes or changes; a copy and `TRUNCATE` beside a writer | Run: `40001`. |
 | A key after `22012` or `57014`; a retry with `pg_backend_pid()`, or with another comment | Run: the first two are new writes at a new cut, and the others are applied once. |
+| A query between a work table's fill and its copy | Reproduced, and [fixed](bug-query-hides-work-table-from-retry.md). |
+| A partial load whose column was copied and dropped | Reproduced, and open. Storing the rows would lose that column's values without an error, so the retry fails with `0A000`. |
+| A skipped statement reports the current row count | Reproduced, and open. It has no key, so no record has its count. In a block its tag is sent before the key arrives. |
 | A failed message with `EXECUTE`, or with 270,000 statements | Run: nothing is stored. On a small heap the second is refused with `53200`. |
 
 ## Costs

@@ -68,6 +68,12 @@ final class BufferedTransaction implements WriteTransaction {
     private boolean isCommitted;
     private boolean isPreview;
 
+    /** See {@link #addPreview}; empty unless {@code isPreview}. */
+    private Set<Long> truncatedTableIds = Set.of();
+
+    /** The row counts of appended writes that no commit has returned yet. */
+    private final List<Long> appendedRowCounts = new ArrayList<>();
+
     /** Whether a retry has skipped writes. That decision has seen all stages, so no stage repeats it. */
     private boolean hasSkippedWrites;
 
@@ -105,6 +111,7 @@ final class BufferedTransaction implements WriteTransaction {
         usable = false;
         CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
         cut.setTransactionCut(transactionCut);
+        cut.setTruncatedTableIds(truncatedTableIds);
         recordLayout(options);
         dependsOnTransactionCut |=
                 transactionCut != null && !command.listSourceTables().isEmpty();
@@ -146,14 +153,16 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
-    public long addPreview(WriteCommand command, WriteOptions options) {
+    public long addPreview(WriteCommand command, WriteOptions options, Set<Long> truncatedTableIds) {
         // The writes that it reads must get no further rows.
         createSavepoint();
         isPreview = true;
+        this.truncatedTableIds = truncatedTableIds;
         try {
             return add(command, options);
         } finally {
             isPreview = false;
+            this.truncatedTableIds = Set.of();
         }
     }
 
@@ -284,23 +293,25 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public List<Long> commit() {
-        return finishCommit(appendWrites(getCountChange(false), writes.size(), false));
+        appendWrites(getCountChange(false), writes.size(), false);
+        return finishCommit();
     }
 
     @Override
     public List<Long> commitReportedCounts() {
-        return finishCommit(appendWrites(getCountChange(true), writes.size(), false));
+        appendWrites(getCountChange(true), writes.size(), false);
+        return finishCommit();
     }
 
     @Override
-    public void commitUpTo(int savepoint) {
-        appendWrites(getCountChange(true), savepoint, true);
+    public void commitUpTo(int savepoint, boolean hasReportedCounts) {
+        appendWrites(getCountChange(hasReportedCounts), savepoint, true);
         usable = true;
     }
 
     @Override
     public List<Long> commitStage(boolean hasReportedCounts) {
-        List<Long> rowCounts = appendWrites(getCountChange(hasReportedCounts), writes.size(), false);
+        appendWrites(getCountChange(hasReportedCounts), writes.size(), false);
         coverageByTableId.values().forEach(KeyCoverage::forgetRolledBackKeys);
         storedTableIds.addAll(rowsByTableId.keySet());
         rowsByTableId.clear();
@@ -308,7 +319,7 @@ final class BufferedTransaction implements WriteTransaction {
         createSavepoint();
         hasStartedCommit = false;
         usable = true;
-        return rowCounts;
+        return takeRowCounts();
     }
 
     @Override
@@ -328,24 +339,30 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private BufferedWrite.CountChange getCountChange(boolean hasReportedCounts) {
-        if (followsRetriedCopy || (hasReportedCounts && dependsOnTransactionCut)) {
+        if (followsRetriedCopy || (dependsOnTransactionCut && (hasReportedCounts || writes.size() > 1))) {
             return BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED;
         }
         return hasReportedCounts ? BufferedWrite.CountChange.FAIL : BufferedWrite.CountChange.ACCEPT;
     }
 
-    private List<Long> finishCommit(List<Long> rowCounts) {
+    private List<Long> finishCommit() {
         try {
             coverageByTableId.values().forEach(KeyCoverage::recordCommit);
         } catch (RuntimeException e) {
             throw outcome.translateFailure(e);
         }
         isCommitted = true;
+        return takeRowCounts();
+    }
+
+    private List<Long> takeRowCounts() {
+        List<Long> rowCounts = List.copyOf(appendedRowCounts);
+        appendedRowCounts.clear();
         return rowCounts;
     }
 
     /** Appends the remaining writes before {@code endIndex}. {@code isPartial} tells that the commit has further steps. */
-    private List<Long> appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
+    private void appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
         if (!hasStartedCommit && !hasSkippedWrites) {
@@ -356,13 +373,11 @@ final class BufferedTransaction implements WriteTransaction {
                 hasStartedCommit = true;
                 startCommit(countChange, isPartial);
             }
-            List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : ConditionalRun.mergeWrites(writes.subList(appendedWriteCount, endIndex))) {
                 followingWriteGuard.claimWrite(write);
-                rowCounts.addAll(write.append(countChange));
+                appendedRowCounts.addAll(write.append(countChange));
             }
             appendedWriteCount = endIndex;
-            return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
         }
@@ -371,7 +386,7 @@ final class BufferedTransaction implements WriteTransaction {
     private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
-        waitForWindow(pending);
+        permit.waitForWindow(pending);
         rowsByTableId.forEach((tableId, rows) -> {
             rows.setDeferredKeys(List.copyOf(deferredKeys.row(tableId).values()));
             rows.getDeferredKeys().forEach(DeferredKey::checkNotStored);
@@ -381,20 +396,6 @@ final class BufferedTransaction implements WriteTransaction {
         List<BufferedWrite> merged = ConditionalRun.mergeWrites(pending);
         if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || CommitCheck.countEntries(merged) > 1)) {
             CommitCheck.checkWrites(merged, countChange);
-        }
-    }
-
-    private void waitForWindow(List<BufferedWrite> pending) {
-        if (pending.isEmpty()) {
-            return;
-        }
-        permit.resumeComputing();
-        permit.acquireWindow(pending.stream()
-                .mapToLong(write -> Part.sumSizes(write.getParts()))
-                .sum());
-        if (!pending.stream().allMatch(BufferedWrite::isUnconditional)) {
-            // After a conflict it waits for workers and for other writers, which must not delay plain appends.
-            permit.close();
         }
     }
 
@@ -479,9 +480,10 @@ final class BufferedTransaction implements WriteTransaction {
 
     private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
         TableDefinition table = command.table();
+        RegisteredWrites registered =
+                new RegisteredWrites(context, permit, memory, outcome, sourceTableIds.contains(table.id()));
         if (isPreview) {
-            // A retry needs no buffered rows, since it reads its first attempt's cut.
-            if (new IdempotentRequest(context.log(), table, key).findRegistration() == null) {
+            if (registered.needsOverlay(command, options, key, cut, !truncatedTableIds.isEmpty())) {
                 return addOverlaidCommand(command, cut);
             }
         } else if (!(command instanceof WriteCommand.Load)) {
@@ -493,9 +495,8 @@ final class BufferedTransaction implements WriteTransaction {
                         table.name());
             }
         }
-        RegisteredWrite write = new RegisteredWrites(
-                        context, permit, memory, outcome, sourceTableIds.contains(table.id()))
-                .evaluateCommand(command, options, key, cut, getCoverage(table).digestPrecedingWrites());
+        RegisteredWrite write = registered.evaluateCommand(
+                command, options, key, cut, getCoverage(table).digestPrecedingWrites());
         if (write.skipsPrecedingWrites() && hasWrites(table.id())) {
             skippedRows.put(writes.size(), requireNonNull(rowsByTableId.remove(table.id())));
         } else if (!isWritten(table) && !command.readsTargetRows()) {

@@ -1,7 +1,9 @@
 package com.sonmar.ingest;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Table;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class CutDependencies {
     private static final int EARLIER_GROUP_INDEX = -1;
 
+    /** The index of a write in an earlier write group that has read its own cut. */
+    private static final int EARLIER_COPY_INDEX = -2;
+
     private final CutComparison comparison;
     private final List<Entry> entries = new ArrayList<>();
 
@@ -30,6 +35,9 @@ final class CutDependencies {
 
     /** The retried writes of the message so far, without their rows, by the evaluator that identifies each. */
     private final Map<CutEvaluator, Entry> retriedEntries = new LinkedHashMap<>();
+
+    /** By target ID and inputs, the message's first write that has no key and reads a table. It may have filled a later write's source. */
+    private final Table<Long, CutInputs, Entry> copyEntries = HashBasedTable.create();
 
     private boolean hasCheckedWrites;
 
@@ -47,9 +55,8 @@ final class CutDependencies {
             return write instanceof RegisteredWrite keyed ? keyed.findRegisteredCut() : inheritedCut;
         }
 
-        Entry toEarlierGroup() {
-            return new Entry(
-                    EARLIER_GROUP_INDEX, new SkippedWrite(0), cut, inputs, clientKey, readsTargetRows, findFirstCut());
+        Entry toEarlierGroup(int index) {
+            return new Entry(index, new SkippedWrite(0), cut, inputs, clientKey, readsTargetRows, findFirstCut());
         }
 
         TableDefinition getTable() {
@@ -111,12 +118,20 @@ final class CutDependencies {
     }
 
     void inheritRetriedWrites(CutDependencies previous) {
+        entries.addAll(previous.copyEntries.values());
         entries.addAll(previous.retriedEntries.values());
     }
 
     void releaseWrites() {
         // A write may have become a retry when it registered its key.
         recordRetriedWrites(Set.of());
+        entries.stream()
+                .filter(entry -> !entry.hasKey()
+                        && !entry.inputs().scans().isEmpty()
+                        && !retriedEntries.containsKey(entry.cut()))
+                .forEach(entry -> copyEntries
+                        .row(entry.getTable().id())
+                        .putIfAbsent(entry.inputs(), entry.toEarlierGroup(EARLIER_COPY_INDEX)));
         entries.clear();
     }
 
@@ -133,7 +148,7 @@ final class CutDependencies {
     private void recordRetriedWrites(Set<Integer> skippedIndexes) {
         entries.stream()
                 .filter(entry -> !entry.inputs().isEmpty() && entry.isRetried(skippedIndexes))
-                .map(Entry::toEarlierGroup)
+                .map(entry -> entry.toEarlierGroup(EARLIER_GROUP_INDEX))
                 .forEach(entry -> retriedEntries.put(entry.cut(), entry));
     }
 
@@ -144,7 +159,8 @@ final class CutDependencies {
         for (Entry fixed : entries) {
             if (!fixed.inputs().isEmpty() && (fixed.hasKey() || fixed.isRetried(skippedIndexes))) {
                 entries.stream()
-                        .filter(other -> other.writeIndex() != fixed.writeIndex())
+                        .filter(other -> other.writeIndex() != fixed.writeIndex()
+                                && Math.max(other.writeIndex(), fixed.writeIndex()) >= 0)
                         .forEach(other -> checkPair(fixed, other, skippedIndexes));
             }
             if (fixed.write() instanceof RegisteredWrite keyed) {
@@ -176,6 +192,11 @@ final class CutDependencies {
     private List<BooleanSupplier> listConditions(Entry fixed, Entry other, Set<Integer> skippedIndexes) {
         boolean isLater = other.writeIndex() > fixed.writeIndex();
         boolean hasSameTarget = other.getTable().id() == fixed.getTable().id();
+        boolean fillsSource = !isLater && !hasSameTarget && fixed.inputs().readsTable(other.getTable());
+        if (other.writeIndex() == EARLIER_COPY_INDEX && !fillsSource) {
+            // A refusal could not undo it.
+            return List.of();
+        }
         boolean writesSource = isLater && !hasSameTarget && fixed.inputs().readsTable(other.getTable());
         if (writesSource && other.readsTargetRows()) {
             // RetriedMoves restricts it to the rows that were copied.
@@ -205,7 +226,6 @@ final class CutDependencies {
             // It is a request of its own.
             return conditions;
         }
-        boolean fillsSource = !isLater && !hasSameTarget && fixed.inputs().readsTable(other.getTable());
         for (PlanNode.Scan scan : scans) {
             if ((fillsSource || fixed.inputs().readsTable(scan.table())) && (fixed.hasKey() || writesSource)) {
                 conditions.add(() -> isUnchanged(scan, firstCut, other, skippedIndexes));

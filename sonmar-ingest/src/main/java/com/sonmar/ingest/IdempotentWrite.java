@@ -16,6 +16,9 @@ public interface IdempotentWrite {
     /** Returns whether this is a retry whose rows a TRUNCATE has removed, which its session has already committed. */
     boolean restoresTruncatedRows();
 
+    /** Returns whether this is a retry on a keyed table, and a row that an earlier attempt has stored may be deleted. */
+    boolean lacksStoredRows();
+
     /** Throws 40003, now or at the commit, if another attempt is the first of the key. */
     void requireFirstAttempt();
 }

@@ -282,16 +282,27 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                         .equals(requireNonNull(registration).attempt().deleteDigest())) {
             return;
         }
+        if (!hasStoredRows()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "an earlier attempt has stored the write with idempotency key \"%s\", and this session has repeated the DELETE before it, so table \"%s\" lacks its rows; load them with a new key, and put both statements in one transaction",
+                    getClientKey(), table.name());
+        }
+    }
+
+    @Override
+    public boolean lacksStoredRows() {
+        return table.isKeyed() && isRetry() && hasStoredPart() && !CutComparison.isProven(this::hasStoredRows);
+    }
+
+    /** Returns whether the table has a row for each key of the parts that earlier attempts have stored. */
+    private boolean hasStoredRows() {
         List<Part> parts = listAllParts();
         try (CutEvaluator cut = CutEvaluator.createRowReader(context, table)) {
-            for (int index = 0; index < parts.size(); index++) {
-                List<RowKey> keys = remainder.partIndexes().contains(index) ? List.of() : listKeys(parts.get(index));
-                if (!new StoredRowReader(cut).findStoredKeys(keys).containsAll(keys)) {
-                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                            "an earlier attempt has stored the write with idempotency key \"%s\", and this session has repeated the DELETE before it, so table \"%s\" lacks its rows; load them with a new key, and put both statements in one transaction",
-                            getClientKey(), table.name());
-                }
-            }
+            return IntStream.range(0, parts.size())
+                    .filter(index -> !remainder.partIndexes().contains(index))
+                    .mapToObj(index -> listKeys(parts.get(index)))
+                    .allMatch(keys ->
+                            new StoredRowReader(cut).findStoredKeys(keys).containsAll(keys));
         }
     }
 
@@ -435,16 +446,19 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
         if (earlier == null) {
             return Remainder.ofAllParts(source.evaluateFirstAttempt(), false);
         }
-        if (!source.isRetryOf(earlier)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "idempotency key \"%s\" was already used for a different write to this table",
-                    request.getClientKey());
-        }
+        checkSameRequest(source, earlier, getClientKey());
         outcome.markRetry();
         try {
             return evaluateRetry(earlier);
         } catch (SonmarException e) {
             throw outcome.translateFailure(e);
+        }
+    }
+
+    static void checkSameRequest(RepeatableSource source, KeyRegistration earlier, String clientKey) {
+        if (!source.isRetryOf(earlier)) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "idempotency key \"%s\" was already used for a different write to this table", clientKey);
         }
     }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.locks.Condition;
@@ -180,6 +181,21 @@ final class WriteAdmission {
                 requestedBytes = Math.min(byteCount + WRITE_OVERHEAD_BYTES, windowBytes / MIN_WINDOW_WRITE_COUNT);
                 waitInQueue(windowQueue);
             });
+        }
+
+        /** Waits until {@code pending} may be appended. */
+        void waitForWindow(List<BufferedWrite> pending) {
+            if (pending.isEmpty()) {
+                return;
+            }
+            resumeComputing();
+            acquireWindow(pending.stream()
+                    .mapToLong(write -> Part.sumSizes(write.getParts()))
+                    .sum());
+            if (!pending.stream().allMatch(BufferedWrite::isUnconditional)) {
+                // After a conflict it waits for workers and for other writers, which must not delay plain appends.
+                close();
+            }
         }
 
         @Override

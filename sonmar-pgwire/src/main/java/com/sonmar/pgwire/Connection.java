@@ -312,11 +312,11 @@ final class Connection implements Client {
             case 'P' -> handler.parseStatement(reader.readBody(maxMessageBytes));
             case 'B' -> handler.bindPortal(reader.readBody(maxMessageBytes));
             case 'D' -> handler.describeTarget(reader.readBody(maxMessageBytes));
-            case 'E' -> handler.executePortal(reader.readBody(maxMessageBytes));
+            case 'E' -> handler.executePortal(reader.readBody(maxMessageBytes), reader.hasBufferedMessage('S'));
             case 'C' -> handler.closeTarget(reader.readBody(maxMessageBytes));
-            case 'S' -> handler.commitWriteGroup();
+            case 'S' -> handler.commitWriteGroup(false);
             case 'H' -> {
-                handler.commitWriteGroup();
+                handler.commitWriteGroup(true);
                 writer.flush();
             }
             case 'F' -> throw SqlState.FEATURE_NOT_SUPPORTED.toException("FunctionCall messages are not supported");

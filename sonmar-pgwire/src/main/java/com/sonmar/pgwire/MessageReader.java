@@ -135,6 +135,11 @@ final class MessageReader {
         return buffer[position] & 0xff;
     }
 
+    /** Returns whether the next message has arrived and is of {@code type}. It does not block. */
+    boolean hasBufferedMessage(char type) {
+        return position < limit && buffer[position] == type;
+    }
+
     private int readByte() {
         fillBuffer();
         return buffer[position++] & 0xff;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From the first completion tag of a write group, all output is held. If the group is not acknowledged, the held
  * output is dropped, so the client sees the error at the group's first statement and none of the group as complete.
- * Only before COPY, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
+ * Only before COPY or rows, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
  */
 final class QueryHandler implements AutoCloseable {
     private static final int MAX_PORTAL_COUNT = 256;
@@ -69,17 +69,18 @@ final class QueryHandler implements AutoCloseable {
         if (parsed.isEmpty()) {
             writer.writeEmptyMessage('I');
         }
-        for (SessionStatement statement : parsed) {
+        for (int index = 0; index < parsed.size(); index++) {
             cancellation.throwIfCanceled();
             cancellation.startOperation(session.getStatementTimeout());
-            if (executeStatement(statement, List.of()) instanceof StatementResult.Rows rows) {
+            if (executeStatement(parsed.get(index), List.of(), index == parsed.size() - 1)
+                    instanceof StatementResult.Rows rows) {
                 try (RowSender sender = new RowSender(rows, Formats.TEXT, session.getTimeZone())) {
                     writer.writeRowDescription(rows.columns(), Formats.TEXT);
                     sender.sendRows(writer, cancellation, Long.MAX_VALUE);
                 }
             }
         }
-        commitWriteGroup();
+        commitWriteGroup(false);
     }
 
     void parseStatement(MessageBody body) {
@@ -184,7 +185,8 @@ final class QueryHandler implements AutoCloseable {
         }
     }
 
-    void executePortal(MessageBody body) {
+    /** {@code isLast} is true if Sync is known to follow. */
+    void executePortal(MessageBody body, boolean isLast) {
         String name = body.readString();
         int maxRows = body.readInt();
         body.requireEnd();
@@ -194,7 +196,7 @@ final class QueryHandler implements AutoCloseable {
         }
         executingPortal = portal;
         try {
-            runPortal(name, portal, maxRows);
+            runPortal(name, portal, maxRows, isLast);
             portal.endExecution();
         } catch (RuntimeException | StackOverflowError e) {
             // Its client discards the rows of a failed Execute, so another one would skip them.
@@ -205,7 +207,7 @@ final class QueryHandler implements AutoCloseable {
         }
     }
 
-    private void runPortal(String name, Portal portal, int maxRows) {
+    private void runPortal(String name, Portal portal, int maxRows, boolean isLast) {
         RowSender sender = portal.getRowSender();
         SessionStatement statement = sender == null ? portal.startExecution(name) : null;
         if (sender == null && statement == null) {
@@ -214,8 +216,8 @@ final class QueryHandler implements AutoCloseable {
         }
         activity.startQuery(portal.getPrepared().sql());
         if (sender != null) {
-            commitWriteGroup();
-        } else if (executeStatement(requireNonNull(statement), portal.getParameters())
+            commitWriteGroup(true);
+        } else if (executeStatement(requireNonNull(statement), portal.getParameters(), isLast)
                 instanceof StatementResult.Rows rows) {
             sender = portal.openRows(rows, session.getTimeZone());
         } else {
@@ -235,7 +237,8 @@ final class QueryHandler implements AutoCloseable {
         writer.writeEmptyMessage('3');
     }
 
-    void commitWriteGroup() {
+    void commitWriteGroup(boolean hasMoreStatements) {
+        session.setMoreStatements(hasMoreStatements);
         if (session.hasWriteGroup()) {
             writer.replaceHeldTags(session.commitWriteGroup());
         }
@@ -270,26 +273,29 @@ final class QueryHandler implements AutoCloseable {
     }
 
     /** Executes a statement, and writes its completion unless it has a result set. */
-    private StatementResult executeStatement(SessionStatement statement, List<Value> parameters) {
+    private StatementResult executeStatement(SessionStatement statement, List<Value> parameters, boolean isLast) {
         if (session.hasWriteGroup()) {
             if (!statement.canJoinWriteGroup()) {
-                commitWriteGroup();
+                commitWriteGroup(true);
             } else if (statement.readsCopyData() || writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES) {
-                session.reportWriteGroup();
-                releaseHeldOutput();
+                reportWriteGroup();
                 writer.flush();
             }
         }
         boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
+        int writeCount = session.getGroupWriteCount();
+        session.setMoreStatements(!isLast);
         StatementResult result = statement.execute(parameters);
+        if (!session.hasWriteGroup()) {
+            // BEGIN and ROLLBACK end a write group without committing it.
+            releaseHeldOutput();
+        } else if (result instanceof StatementResult.Rows) {
+            reportWriteGroup();
+        }
         if (result instanceof StatementResult.Completion completion) {
-            if (statement.isSetting()) {
-                writer.writeCommandComplete(completion.tag());
-            } else if (session.hasWriteGroup()) {
+            if (session.getGroupWriteCount() > writeCount) {
                 writer.holdCommandComplete(completion.tag());
             } else {
-                // BEGIN and ROLLBACK end a write group without committing it.
-                releaseHeldOutput();
                 writer.writeCommandComplete(completion.tag());
             }
         }
@@ -299,6 +305,11 @@ final class QueryHandler implements AutoCloseable {
             closePortalsSince(session.getSavepointId());
         }
         return result;
+    }
+
+    private void reportWriteGroup() {
+        session.reportWriteGroup();
+        releaseHeldOutput();
     }
 
     private void releaseHeldOutput() {

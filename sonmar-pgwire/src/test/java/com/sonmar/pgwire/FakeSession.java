@@ -94,6 +94,14 @@ final class FakeSession implements Session {
     }
 
     @Override
+    public int getGroupWriteCount() {
+        return bufferedValues.size();
+    }
+
+    @Override
+    public void setMoreStatements(boolean hasMoreStatements) {}
+
+    @Override
     public boolean blocksOtherWrites() {
         return false;
     }

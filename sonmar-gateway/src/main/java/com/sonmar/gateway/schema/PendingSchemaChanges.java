@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -27,7 +28,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,6 +59,8 @@ public final class PendingSchemaChanges {
 
     /** By table ID, the version of the last TRUNCATE that the session has committed. */
     private final Map<Long, Long> truncateVersionsByTableId = new HashMap<>();
+
+    private boolean allowsConcurrentTruncate;
 
     /**
      * @param stagingName the table that the command renames, if the step creates one
@@ -155,11 +157,24 @@ public final class PendingSchemaChanges {
                 .filter(index -> !Collections.disjoint(steps.get(index).newLayoutTableIds(), tableIds));
     }
 
+    /** Returns about the size of the steps' edits in the metadata store. */
+    public long estimateEditBytes(PinnedCut cut) {
+        return createDraft(cut).getEdits().stream()
+                .mapToLong(edit -> MessageCodec.encode(edit).length)
+                .sum();
+    }
+
+    /** Makes another session's TRUNCATE no conflict with the steps, until the steps are committed or discarded. */
+    public void allowConcurrentTruncate() {
+        allowsConcurrentTruncate = true;
+    }
+
     /** Returns the catalog of {@code cut} as the transaction sees it. */
     public Catalog getCatalog(PinnedCut cut) {
-        if (steps.isEmpty()) {
-            return cut.getCatalog();
-        }
+        return steps.isEmpty() ? cut.getCatalog() : createDraft(cut).getCatalog();
+    }
+
+    private CatalogDraft createDraft(PinnedCut cut) {
         // The cut of a REPEATABLE READ transaction may precede its staging tables.
         Catalog base = cut.getCatalog();
         List<CatalogEdit> newerTables = steps.stream()
@@ -169,10 +184,9 @@ public final class PendingSchemaChanges {
                 .toList();
         long version = newerTables.stream().mapToLong(CatalogEdit::id).reduce(base.getVersion(), Math::max);
         return replaySteps(
-                        steps,
-                        newerTables.isEmpty() ? base : base.withEdits(version, version, newerTables),
-                        cut.getCut()::positions)
-                .getCatalog();
+                steps,
+                newerTables.isEmpty() ? base : base.withEdits(version, version, newerTables),
+                cut.getCut()::positions);
     }
 
     /** Checks and records a command, and returns the resulting catalog. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
@@ -266,6 +280,7 @@ public final class PendingSchemaChanges {
                 .map(TableEntry::definition)
                 .forEach(table -> truncateVersionsByTableId.put(table.id(), table.truncateVersion()));
         committed.clear();
+        allowsConcurrentTruncate &= !steps.isEmpty();
         steps.replaceAll(step -> step.withCommittedTables(catalog));
         publishChange(cuts, catalog);
     }
@@ -299,6 +314,7 @@ public final class PendingSchemaChanges {
 
     /** Discards all but the first {@code stepCount} steps. */
     public void rollBackTo(int stepCount) {
+        allowsConcurrentTruncate = false;
         if (stepCount == steps.size()) {
             return;
         }
@@ -362,7 +378,13 @@ public final class PendingSchemaChanges {
     private void checkNoConcurrentChange(Catalog latest) {
         for (Step step : steps) {
             for (TableDefinition table : step.changedTables()) {
-                if (!latest.findTable(table.id()).map(TableEntry::definition).equals(Optional.of(table))) {
+                if (latest.findTable(table.id())
+                        .map(TableEntry::definition)
+                        .map(current -> allowsConcurrentTruncate
+                                ? current.withTruncateVersion(table.truncateVersion())
+                                : current)
+                        .filter(table::equals)
+                        .isEmpty()) {
                     throw SqlState.SERIALIZATION_FAILURE.toException(
                             "relation \"%s\" was altered by a concurrent transaction", table.name());
                 }

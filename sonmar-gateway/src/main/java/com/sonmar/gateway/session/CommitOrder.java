@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
@@ -84,16 +85,25 @@ final class CommitOrder {
         }
     }
 
-    void commitAll(WriteTransaction writes) {
+    /** Checks the DDL before anything is committed, and returns the result of {@link WriteTransaction#skipAppliedWrites}. */
+    Set<Integer> prepareCommit(WriteTransaction writes) {
+        schemaChanges.checkChanges();
+        Set<Integer> skippedSavepoints = writes.skipAppliedWrites(this::losesRows);
+        guard.checkUnchangedTables(reads.findReads(this::losesRows), countOwnRows(writes));
+        return skippedSavepoints;
+    }
+
+    /** Commits the DDL and the writes that precede it, and returns the result of {@code commitRemainingWrites}. It follows {@link #prepareCommit}. */
+    List<Long> commitAll(
+            WriteTransaction writes, boolean hasReportedCounts, Supplier<List<Long>> commitRemainingWrites) {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
         Set<Long> readTableIds =
                 Sets.union(readTargetIds, reads.findReads(_ -> true).keySet());
         LongUnaryOperator ownRowCounts = countOwnRows(writes);
-        schemaChanges.checkChanges();
-        writes.skipAppliedWrites(this::losesRows);
-        guard.checkUnchangedTables(reads.findReads(this::losesRows), ownRowCounts);
+        // Deferred writes are no longer in the transaction.
+        rollBackTo(endMarker);
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(false)) {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
@@ -111,17 +121,18 @@ final class CommitOrder {
                 while (visibleStart < end && isStaged(segments.get(visibleStart))) {
                     visibleStart++;
                 }
-                writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
+                writes.commitUpTo(getWriteMarker(visibleStart, endMarker), hasReportedCounts);
                 if (committedStepCount == 0) {
                     guard.lockUnchangedTables(reads.findReads(this::isEmptied), ownRowCounts, locks);
                 }
-                writes.commitUpTo(getWriteMarker(end, endMarker));
+                writes.commitUpTo(getWriteMarker(end, endMarker), hasReportedCounts);
                 hasVisibleChange |= visibleStart < end;
                 commitSteps(stepCount, true, ownRowCounts, locks);
                 hasVisibleChange = true;
                 start = end;
             }
-            writes.commitReportedCounts();
+            segments.forEach(segment -> segment.writtenTableIds().forEach(reads::recordTarget));
+            return commitRemainingWrites.get();
         } catch (SonmarException e) {
             if (!hasVisibleChange || e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 throw e;

@@ -27,8 +27,14 @@ final class DestructiveRetryGuard {
     private final TableReads reads;
     private final List<PendingWrite> pendingWrites = new ArrayList<>();
 
+    /** The writes with a key that have only been previewed, and thus do not tell whether they are retries. */
+    private final List<Retry> previewedWrites = new ArrayList<>();
+
     /** By target ID, a retry that the message has committed. */
     private final Map<Long, Retry> committedRetries = new HashMap<>();
+
+    /** By target ID, a retried load that the message has committed, and whose rows were deleted after its first attempt. */
+    private final Map<Long, Retry> deletedLoads = new HashMap<>();
 
     /** The tables that the message's writes have read. Unlike {@code reads}, it outlasts COMMIT. */
     private final Set<String> sourceNames = new HashSet<>();
@@ -82,9 +88,20 @@ final class DestructiveRetryGuard {
         }
     }
 
+    /** Call it after {@link #recordWrite}, for a write of a write group with {@code key}. */
+    void recordPreview(WriteTransaction writes, WriteCommand command, String key) {
+        if (writes.findLastIdempotentWrite() == null) {
+            previewedWrites.add(
+                    new Retry(command.table(), key, !command.listSourceTables().isEmpty()));
+        }
+    }
+
     /** Call it after the pending writes are committed, when it is final which of them are retries. */
-    void recordCommit() {
+    void recordCommit(boolean hasMoreStatements) {
         for (PendingWrite pending : pendingWrites) {
+            if (hasMoreStatements && !pending.readsRows() && pending.write().lacksStoredRows()) {
+                deletedLoads.put(pending.target().id(), pending.toRetry());
+            }
             if (pending.write().isRetry()) {
                 committedRetries.merge(
                         pending.target().id(), pending.toRetry(), (first, second) -> first.isCopy() ? first : second);
@@ -97,26 +114,83 @@ final class DestructiveRetryGuard {
 
     void rollBackTo(int statementCount) {
         pendingWrites.removeIf(pending -> pending.statementIndex() >= statementCount);
+        // A write group has no savepoints.
+        previewedWrites.clear();
     }
 
     void endMessage(boolean isInBlock) {
         committedRetries.clear();
+        deletedLoads.clear();
         if (!isInBlock) {
             sourceNames.clear();
         }
     }
 
-    /** Throws 0A000 if the pending DDL must not run. {@code isBlock} is false for a statement that commits on its own. */
-    void checkCommit(boolean isBlock) {
-        if (pendingWrites.stream().anyMatch(pending -> pending.write().restoresTruncatedRows())) {
+    /** Returns whether a pending write is a retry whose rows a committed TRUNCATE of the session has removed. */
+    boolean restoresTruncatedRows() {
+        return pendingWrites.stream().anyMatch(pending -> pending.write().restoresTruncatedRows());
+    }
+
+    /** Throws 0A000 if {@code command} with {@code key} is a retry, and one of its sources has an ID of {@code truncatedTableIds}. */
+    void checkSourcesKept(WriteCommand command, String key, Set<Long> truncatedTableIds) {
+        if (command.listSourceTables().stream().anyMatch(source -> truncatedTableIds.contains(source.id()))
+                && services.writeService()
+                        .findRegisteredCut(command.table(), key)
+                        .isPresent()) {
+            throw createError(services, command.table(), key);
+        }
+    }
+
+    /** Throws 0A000 if {@code command}, the last of {@code writes}, runs again and reads a retry's target without that retry's rows. */
+    void checkSources(WriteTransaction writes, WriteCommand command) {
+        for (TableDefinition source : command.listSourceTables()) {
+            if (source.id() != command.table().id() && writes.findLastIdempotentWrite() == null) {
+                Retry deleted = pendingWrites.stream()
+                        .filter(pending -> pending.target().id() == source.id()
+                                && !pending.readsTargetRows()
+                                && pending.write().lacksStoredRows())
+                        .map(PendingWrite::toRetry)
+                        .findFirst()
+                        .orElse(deletedLoads.get(source.id()));
+                if (deleted != null) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "an earlier attempt has stored the write with idempotency key \"%s\", and table \"%s\" may no longer have its rows, so the write to table \"%s\" would not read them; check the tables, and run the transaction with new keys",
+                            deleted.key(), source.name(), command.table().name());
+                }
+            }
+        }
+    }
+
+    /** Throws 0A000 if DDL that follows the pending writes empties a retry's target, whose first attempt may have done so too. */
+    void checkTargetsKept(List<Long> emptiedTableIds) {
+        for (PendingWrite pending : pendingWrites) {
+            String key = pending.write().getClientKey();
+            if (emptiedTableIds.contains(pending.target().id())
+                    && services.writeService().isWriteComplete(pending.target(), key)) {
+                throw createError(services, pending.target(), key);
+            }
+        }
+    }
+
+    /** Throws 0A000 if the pending DDL must not run. {@code isFinal} is false if a later write may reload a truncated table. */
+    void checkCommit(boolean isFinal) {
+        if (restoresTruncatedRows()) {
             // A refusal would leave that table empty. CopiedTableGuard still protects the sources.
             return;
         }
         boolean destroysTable = schemaChanges.dropsAnyTable()
-                || !schemaChanges.listEmptiedTableIds().stream().allMatch(tableId -> mayBeReload(tableId, isBlock));
+                || !schemaChanges.listEmptiedTableIds().stream().allMatch(tableId -> mayBeReload(tableId, isFinal));
         for (Retry retry : committedRetries.values()) {
             if (isRefused(retry, destroysTable)) {
                 throw createError(services, retry.target(), retry.key());
+            }
+        }
+        for (Retry previewed : previewedWrites) {
+            if (isRefused(previewed, destroysTable)
+                    && services.writeService()
+                            .findRegisteredCut(previewed.target(), previewed.key())
+                            .isPresent()) {
+                throw createError(services, previewed.target(), previewed.key());
             }
         }
         for (PendingWrite pending : pendingWrites) {
@@ -144,17 +218,20 @@ final class DestructiveRetryGuard {
                         tableId -> retry.isCopy() || tableId == retry.target().id());
     }
 
-    /** Outside a block, the write that reloads a truncated table is not known yet. */
-    private boolean mayBeReload(long tableId, boolean isBlock) {
+    private boolean mayBeReload(long tableId, boolean isFinal) {
         if (reads.findReads(id -> id == tableId).values().stream().anyMatch(TableRead::isRetried)
                 || pendingWrites.stream()
                         .flatMap(pending -> pending.sources().stream())
                         .anyMatch(source -> source.id() == tableId)) {
             return false;
         }
-        return isBlock
-                ? pendingWrites.stream().anyMatch(pending -> pending.target().id() == tableId)
-                : services.catalogStore()
+        if (pendingWrites.stream().anyMatch(pending -> pending.target().id() == tableId)
+                || previewedWrites.stream()
+                        .anyMatch(previewed -> previewed.target().id() == tableId)) {
+            return true;
+        }
+        return !isFinal
+                && services.catalogStore()
                         .getCached()
                         .findTable(tableId)
                         .filter(table -> sourceNames.contains(table.definition().name()))

@@ -134,6 +134,16 @@ public final class GatewaySession implements Session {
     }
 
     @Override
+    public int getGroupWriteCount() {
+        return transaction.getGroupWriteCount();
+    }
+
+    @Override
+    public void setMoreStatements(boolean hasMoreStatements) {
+        transaction.setMoreStatements(hasMoreStatements);
+    }
+
+    @Override
     public boolean blocksOtherWrites() {
         return transaction.hasBufferedWrites() && services.writeService().ownsLargeRequest();
     }

@@ -22,7 +22,7 @@ record PrepareStatement(GatewaySession session, Command.Prepare command, String 
 
     @Override
     public boolean canJoinWriteGroup() {
-        return false;
+        return session.getTransaction().hasSchemaChanges();
     }
 
     @Override

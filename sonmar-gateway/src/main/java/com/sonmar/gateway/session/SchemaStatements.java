@@ -20,24 +20,35 @@ import com.sonmar.sql.statement.SourceCommand;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
+/** Runs DDL: as a part of the transaction block or the write group, or else as a transaction of its own. */
 record SchemaStatements(GatewaySession session) {
     void runCommand(SchemaCommand command) {
         Transaction transaction = startStatement(command.getTag());
-        transaction.addSchemaCommand(
-                command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command,
-                this::sendNotice);
-        finishStatement();
+        boolean commitsAlone = transaction.isOnlyChange();
+        transaction.addSchemaCommand(bindCommand(command), this::sendNotice);
+        if (commitsAlone) {
+            transaction.commitSchemaStatement();
+        }
+    }
+
+    SchemaCommand bindCommand(SchemaCommand command) {
+        return command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command;
     }
 
     /** Returns the command tag. {@code rows} is the bound query of CREATE TABLE AS. */
     String createTable(BoundStatement.CreateTable create, @Nullable PlanNode rows) {
         Transaction transaction = startStatement("CREATE TABLE");
+        boolean commitsAlone = transaction.isOnlyChange();
+        // Sessions that create the same table concurrently must agree on its ID before they write to it.
+        boolean isShared = create.ifNotExists()
+                && !transaction.isInBlock()
+                && !transaction.hasSchemaChanges()
+                && !session.getCuts().hasTransactionCut();
         TableDefinition table = create.table();
         // The cut's pin keeps the log from being trimmed past the start positions.
         try (PinnedCut cut = session.getCuts().takeFreshCut()) {
             transaction.getSchemaChanges().getCatalog(cut).checkNameIsFree(table.name());
-            if (rows == null && !transaction.isInBlock()) {
+            if (rows == null && (commitsAlone || isShared)) {
                 PendingSchemaChanges.publishChange(
                         session.getServices().cutResolver(),
                         session.getServices()
@@ -67,7 +78,9 @@ record SchemaStatements(GatewaySession session) {
                         new WriteCommand.Insert(table, rows, null),
                         new WriteOptions(
                                 session.getTimeZone(), null, session.getUser().name()));
-        finishStatement();
+        if (commitsAlone) {
+            transaction.commitSchemaStatement();
+        }
         return tag;
     }
 
@@ -110,14 +123,10 @@ record SchemaStatements(GatewaySession session) {
 
     private Transaction startStatement(String statementName) {
         session.getTransaction().checkWritable(statementName);
-        session.getCuts().checkNoTransactionCut(statementName);
-        return session.getTransaction();
-    }
-
-    private void finishStatement() {
-        if (!session.getTransaction().isInBlock()) {
-            session.getTransaction().commitSchemaStatement();
+        if (session.getTransaction().isInBlock()) {
+            session.getCuts().checkNoTransactionCut(statementName);
         }
+        return session.getTransaction();
     }
 
     private void sendNotice(String message) {

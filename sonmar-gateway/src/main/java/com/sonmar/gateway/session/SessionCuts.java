@@ -58,6 +58,10 @@ final class SessionCuts {
         return cut;
     }
 
+    boolean hasTransactionCut() {
+        return transactionCut != null;
+    }
+
     /** Returns the cut that the transaction holds, which its first call takes. */
     PinnedCut getTransactionCut() {
         hasShownTransactionCut = true;

@@ -47,16 +47,25 @@ final class TableReads {
                         cut, false, false, -getAppendedRowCount(scan.table().id())));
     }
 
-    /** Call it after {@code command} is added to {@code writes}. */
-    void recordWrite(WriteTransaction writes, WriteCommand command) {
+    void recordTarget(long tableId) {
+        appendedRowCounts.putIfAbsent(tableId, 0L);
+    }
+
+    /** Records the reads of the tables whose ID {@code isSelected} accepts. Call it after {@code command} is added to {@code writes}. */
+    void recordWrite(WriteTransaction writes, WriteCommand command, LongPredicate isSelected) {
         long targetId = command.table().id();
-        appendedRowCounts.putIfAbsent(targetId, 0L);
+        recordTarget(targetId);
         OptionalLong storedRowCount = writes.findRetriedRowCount();
         for (PlanNode.Scan scan : command.listUsedColumns()) {
+            long tableId = scan.table().id();
+            if (!isSelected.test(tableId)) {
+                continue;
+            }
             if (storedRowCount.isEmpty()) {
-                recordQuery(scan, writes.getLastReadCut());
+                long ownRowCount = getAppendedRowCount(tableId) + writes.getAppendedRowCount(tableId);
+                recordScan(scan, new TableRead(writes.getLastReadCut(), false, false, -ownRowCount));
             } else {
-                long rowCountOffset = scan.table().id() == targetId ? storedRowCount.getAsLong() : 0;
+                long rowCountOffset = tableId == targetId ? storedRowCount.getAsLong() : 0;
                 recordScan(scan, new TableRead(writes.getLastReadCut(), true, false, rowCountOffset));
             }
         }

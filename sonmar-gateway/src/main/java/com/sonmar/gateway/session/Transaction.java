@@ -6,6 +6,7 @@ import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * FAILED --ROLLBACK TO SAVEPOINT--> IN_TRANSACTION
  * </pre>
  *
- * Writes are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
- * before it sends their tags; BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
+ * Writes and DDL are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
+ * before it sends the writes' tags; BEGIN adopts a group without DDL and ROLLBACK discards any, as in PostgreSQL.
  */
 final class Transaction {
     private final SessionServices services;
@@ -72,6 +73,13 @@ final class Transaction {
 
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
+    private boolean hasMoreStatements;
+
+    /** Whether a write of a REPEATABLE READ message has read a source table. */
+    private boolean hasCopiedRows;
+
+    /** Whether that write's cut is no longer the transaction's. */
+    private boolean hasLeftCopyCut;
 
     private record Savepoint(
             long id,
@@ -107,13 +115,31 @@ final class Transaction {
         return status != TransactionStatus.IDLE;
     }
 
+    /** A statement that is alone in its message needs no cut of the transaction. */
     boolean isRepeatableRead() {
-        return isInBlock()
+        return (!isOnlyChange() || cuts.hasTransactionCut())
                 && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
     }
 
     boolean hasWriteGroup() {
-        return !isInBlock() && !tagPrefixes.isEmpty();
+        return !isInBlock() && (!tagPrefixes.isEmpty() || hasSchemaChanges());
+    }
+
+    int getGroupWriteCount() {
+        return isInBlock() ? 0 : tagPrefixes.size();
+    }
+
+    boolean hasSchemaChanges() {
+        return schemaChanges.getStepCount() > 0;
+    }
+
+    void setMoreStatements(boolean hasMoreStatements) {
+        this.hasMoreStatements = hasMoreStatements;
+    }
+
+    /** Returns whether no other change can share the commit of the statement that is about to run. */
+    boolean isOnlyChange() {
+        return !isInBlock() && !hasWriteGroup() && !hasMoreStatements;
     }
 
     boolean hasBufferedWrites() {
@@ -122,6 +148,10 @@ final class Transaction {
 
     boolean hasDeferredWrites() {
         return deferredWrites.hasWrites();
+    }
+
+    boolean restoresTruncatedRows() {
+        return retryGuard.restoresTruncatedRows();
     }
 
     boolean hasWrites(long tableId) {
@@ -207,13 +237,37 @@ final class Transaction {
                         table.name());
             }
             if (cut != null) {
+                checkLayoutUnchanged(table);
                 reads.recordQuery(scan, cut);
             }
         }
     }
 
+    /** Like {@link #checkLayoutUnchanged}, but a write group previews the writes that read a table which it truncates. */
+    void checkReadable(TableDefinition table) {
+        if (!listTruncatedTableIds().contains(table.id())) {
+            checkLayoutUnchanged(table);
+        }
+    }
+
+    /** Returns whether the write group changes the columns of {@code table}, which is its current definition. */
+    boolean changesColumns(TableDefinition table) {
+        return listTruncatedTableIds().contains(table.id())
+                ? cuts.getSharedCut()
+                        .getCatalog()
+                        .findTable(table.id())
+                        .filter(entry -> entry.definition().columns().equals(table.columns()))
+                        .isEmpty()
+                : schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0;
+    }
+
+    /** Returns the tables that the write group truncates or drops. */
+    private Set<Long> listTruncatedTableIds() {
+        return isInBlock() ? Set.of() : Set.copyOf(schemaChanges.listEmptiedTableIds());
+    }
+
     /** Refuses a read of a table whose stored rows do not have the layout that the transaction has given it. */
-    void checkLayoutUnchanged(TableDefinition table) {
+    private void checkLayoutUnchanged(TableDefinition table) {
         if (schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "cannot read table \"%s\" while this transaction has truncated it or changed its columns; COMMIT first",
@@ -232,7 +286,21 @@ final class Transaction {
                 previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));
     }
 
-    /** Outside a block a TRUNCATE commits at once. A retry that is refused after it must still store the removed rows again. */
+    /** Throws now what {@code command} would throw after the commit of the write group, which it cannot join. */
+    void checkFollowingCommand(SchemaCommand command) {
+        int stepCount = schemaChanges.getStepCount();
+        int emptiedCount = schemaChanges.listEmptiedTableIds().size();
+        runKeepingReload(() -> {
+            Catalog catalog = schemaChanges.addCommand(command, cuts.getSharedCut(), _ -> false, _ -> {});
+            List<Long> emptiedTableIds = schemaChanges.listEmptiedTableIds();
+            retryGuard.checkTargetsKept(emptiedTableIds.subList(emptiedCount, emptiedTableIds.size()));
+            retryGuard.checkCommit(false);
+            return catalog;
+        });
+        schemaChanges.rollBackTo(stepCount);
+    }
+
+    /** A retry that is refused after a committed TRUNCATE must still store the removed rows again. */
     private <T> T runKeepingReload(Supplier<T> action) {
         try {
             return action.get();
@@ -247,7 +315,7 @@ final class Transaction {
 
     private String bufferWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
         if (command.readsTargetRows()) {
-            checkLayoutUnchanged(command.table());
+            checkReadable(command.table());
         }
         if (writes == null) {
             writes = services.writeService().beginTransaction();
@@ -256,16 +324,25 @@ final class Transaction {
             }
         }
         commitOrder.recordWrite(writes, command);
+        Set<Long> truncatedTableIds = listTruncatedTableIds();
+        if (options.idempotencyKey() instanceof String key) {
+            retryGuard.checkSourcesKept(command, key, truncatedTableIds);
+        }
+        Supplier<PinnedCut> transactionCut = isRepeatableRead() ? cuts::getTransactionCutForWrite : null;
         long rowCount = isInBlock()
-                ? writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null)
-                : deferredWrites.addWrite(writes, command, options);
-        reads.recordWrite(writes, command);
+                ? writes.add(command, options, transactionCut)
+                : deferredWrites.addWrite(writes, command, options, truncatedTableIds, transactionCut);
+        checkCopyCut(command, transactionCut != null && !isInBlock());
+        retryGuard.checkSources(writes, command);
+        reads.recordWrite(writes, command, tableId -> !truncatedTableIds.contains(tableId));
         retryGuard.recordWrite(writes, command, tagPrefixes.size());
         commitOrder.checkRowsCopied(writes, command, rowCount);
-        if (options.idempotencyKey() != null) {
+        if (options.idempotencyKey() instanceof String key) {
+            retryGuard.recordPreview(writes, command, key);
             reads.recordReplacedTables(schemaChanges.getCatalog(cuts.getSharedCut()));
             if (!isInBlock()
                     && tagPrefixes.isEmpty()
+                    && !changesColumns(command.table())
                     && writes.findRetriedRowCount().isPresent()
                     && options.statement() instanceof WriteOptions.Statement statement
                     && statement.truncation() == WriteOptions.Truncation.COMMITTED) {
@@ -280,12 +357,30 @@ final class Transaction {
         return tagPrefix + rowCount;
     }
 
+    /** A deferred write, and one after a commit, reads a later cut. After a copy it could remove rows that were not copied. */
+    private void checkCopyCut(WriteCommand command, boolean isRepeatableReadGroup) {
+        boolean isCopy = !command.listSourceTables().isEmpty();
+        if (hasCopiedRows && (hasLeftCopyCut || hasDeferredWrites()) && (isCopy || command.readsTargetRows())) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "in REPEATABLE READ, the write to table \"%s\" cannot read the cut of an earlier write, because it also needs this message's own changes; send it in another transaction",
+                    command.table().name());
+        }
+        hasCopiedRows |= isCopy && isRepeatableReadGroup;
+    }
+
+    /** The statements after a commit outside a block must see its changes. */
+    private void releaseCutsAfterCommit() {
+        hasLeftCopyCut = hasCopiedRows;
+        cuts.releaseAll();
+    }
+
     /** Records that the client receives the provisional tags of the write group so far. */
     void reportWriteGroup() {
         reportedTagCount = tagPrefixes.size();
     }
 
     void endMessage() {
+        hasMoreStatements = false;
         retryGuard.endMessage(isInBlock());
     }
 
@@ -296,16 +391,18 @@ final class Transaction {
         }
     }
 
-    /** Appends the write group and returns the final tag of each write that is not reported yet. */
+    /** Commits the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
+        if (writes == null) {
+            commitSchemaStatement();
+            return List.of();
+        }
         long startNanos = System.nanoTime();
-        WriteTransaction group = requireNonNull(writes);
-        List<Long> rowCounts =
-                runKeepingReload(() -> deferredWrites.commitGroup(group, reportedTagCount, (command, rowCount) -> {
-                    retryGuard.recordWrite(group, command, tagPrefixes.size());
-                    commitOrder.checkRowsCopied(group, command, rowCount);
-                }));
-        retryGuard.recordCommit();
+        WriteTransaction group = writes;
+        List<Long> rowCounts = runKeepingReload(() -> hasSchemaChanges()
+                ? runAfterEarlierGroups(() -> commitGroupWithSchemaChanges(group))
+                : commitGroupWrites(group));
+        retryGuard.recordCommit(hasMoreStatements);
         reads.recordCommit(group);
         previousGroup = group;
         services.metrics()
@@ -316,8 +413,40 @@ final class Transaction {
                 .mapToObj(index -> tagPrefixes.get(index) + rowCounts.get(index))
                 .toList();
         closeWrites();
-        cuts.releaseSharedCut();
+        releaseCutsAfterCommit();
         return tags;
+    }
+
+    private List<Long> commitGroupWrites(WriteTransaction group) {
+        if (hasDeferredWrites()) {
+            deferredWrites.removePreviews(group, group.skipAppliedWrites(_ -> false));
+        }
+        return commitRemainingWrites(group, null, Set.of());
+    }
+
+    private List<Long> commitGroupWithSchemaChanges(WriteTransaction group) {
+        retryGuard.checkCommit(!hasMoreStatements);
+        cuts.releaseSharedCut();
+        Set<Long> truncatedTableIds = listTruncatedTableIds();
+        // Concurrent reloads without BEGIN do not fail in PostgreSQL. CopiedTableGuard still checks what was read.
+        schemaChanges.allowConcurrentTruncate();
+        Set<Integer> skippedSavepoints = commitOrder.prepareCommit(group);
+        if (hasDeferredWrites()) {
+            deferredWrites.removePreviews(group, skippedSavepoints);
+        }
+        return commitOrder.commitAll(
+                group,
+                reportedTagCount > 0,
+                () -> commitRemainingWrites(group, services.catalogStore().getCached(), truncatedTableIds));
+    }
+
+    private List<Long> commitRemainingWrites(
+            WriteTransaction group, @Nullable Catalog catalog, Set<Long> truncatedTableIds) {
+        return deferredWrites.commitGroup(group, reportedTagCount, catalog, (command, rowCount) -> {
+            reads.recordWrite(group, command, truncatedTableIds::contains);
+            retryGuard.recordWrite(group, command, tagPrefixes.size());
+            commitOrder.checkRowsCopied(group, command, rowCount);
+        });
     }
 
     /** Ends the transaction, also if appending its writes fails. */
@@ -330,11 +459,20 @@ final class Transaction {
         releaseResources();
     }
 
-    /** Commits DDL outside a block. A conflict is not 40001 if a rerun of the message would store its earlier writes twice. */
+    /** Commits DDL outside a block. */
     void commitSchemaStatement() {
+        runAfterEarlierGroups(() -> {
+            commitChanges(!hasMoreStatements);
+            releaseCutsAfterCommit();
+            return true;
+        });
+    }
+
+    /** A conflict of DDL is not 40001 if a rerun of the message would store its earlier write groups twice. */
+    private <T> T runAfterEarlierGroups(Supplier<T> commit) {
         boolean hasAppendedRows = reads.hasAppendedRows();
         try {
-            commitChanges(false);
+            return commit.get();
         } catch (SonmarException e) {
             throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
                     ? WriteOutcome.toUnknownOutcome(e)
@@ -343,22 +481,23 @@ final class Transaction {
     }
 
     /** Commits the DDL and the buffered writes. */
-    private void commitChanges(boolean isBlock) {
+    private void commitChanges(boolean isFinal) {
         long startNanos = System.nanoTime();
-        if (schemaChanges.getStepCount() > 0) {
-            retryGuard.checkCommit(isBlock);
+        if (hasSchemaChanges()) {
+            retryGuard.checkCommit(isFinal);
             cuts.releaseSharedCut();
             if (writes == null) {
                 commitOrder.commitSchemaChanges();
             } else {
-                commitOrder.commitAll(writes);
+                commitOrder.prepareCommit(writes);
+                commitOrder.commitAll(writes, true, writes::commitReportedCounts);
             }
         } else if (writes != null) {
             writes.commitReportedCounts();
         }
         if (writes != null) {
             services.metrics().recordWrite(startNanos, provisionalRowCount);
-            retryGuard.recordCommit();
+            retryGuard.recordCommit(hasMoreStatements);
             reads.recordCommit(writes);
             closeWrites();
         }
@@ -414,6 +553,8 @@ final class Transaction {
 
     private void releaseResources() {
         hasRunQuery = false;
+        hasCopiedRows = false;
+        hasLeftCopyCut = false;
         cursors.closeUncommitted();
         savepoints.clear();
         schemaChanges.rollBackTo(0);

@@ -39,9 +39,12 @@ public final class SystemTables {
      * A table that {@code plan} reads twice is computed once.
      */
     public PlanNode inlineRows(PlanNode plan, SystemContext context) {
-        return Plans.containsNode(plan, node -> findReadTable(node) != null)
-                ? inlineRows(plan, _ -> true, context, new HashMap<>())
-                : plan;
+        return isReadBy(plan) ? inlineRows(plan, _ -> true, context, new HashMap<>()) : plan;
+    }
+
+    /** Returns whether {@code plan} reads a system table. */
+    public boolean isReadBy(PlanNode plan) {
+        return Plans.containsNode(plan, node -> findReadTable(node) != null);
     }
 
     private PlanNode inlineRows(

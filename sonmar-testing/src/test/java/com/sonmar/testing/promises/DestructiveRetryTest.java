@@ -17,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class DestructiveRetryTest extends TwoSessionFixture {
     private static final String SET_KEY = "SET sonmar.idempotency_key = 'key';";
     private static final String COPY = SET_KEY + "INSERT INTO target TABLE source;";
+    private static final String LOAD = SET_KEY + "INSERT INTO source VALUES (1, 10);";
     private static final String RELOAD = "TRUNCATE target;" + COPY;
     private static final String REBUILD = "INSERT INTO report TABLE source;";
     private static final String CREATE_COPY = "CREATE TABLE first_copy AS TABLE source;";
@@ -82,16 +83,73 @@ class DestructiveRetryTest extends TwoSessionFixture {
         assertRefusedWithoutChange(migration);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOAD + "TRUNCATE report;" + REBUILD + "DELETE FROM source",
+                LOAD + "DELETE FROM report;" + REBUILD + "DELETE FROM source",
+                LOAD + "TABLE source; TRUNCATE report;" + REBUILD + "DELETE FROM source",
+                LOAD + "TRUNCATE report;" + REBUILD + "TRUNCATE source",
+                "BEGIN;" + LOAD + "COMMIT; BEGIN; TRUNCATE report;" + REBUILD + "DELETE FROM source; COMMIT",
+                COPY + "DELETE FROM report; INSERT INTO report TABLE target; DELETE FROM target",
+                "TRUNCATE report;" + REBUILD + COPY + "DELETE FROM source",
+                "TRUNCATE report;" + REBUILD + COPY + "TRUNCATE source",
+                "TRUNCATE report;" + REBUILD + SET_KEY + "INSERT INTO target TABLE report; TRUNCATE source"
+            })
+    void retriedMessageOrPipelineKeepsItsRebuiltTable(String message) throws SQLException {
+        client.execute(message);
+        for (SqlClient session : List.of(client, first)) {
+            session.assertFails("0A000", message);
+            session.execute("ROLLBACK");
+            assertRows("report", "1:10");
+        }
+    }
+
+    @Test
+    void retriedPipelineKeepsATableThatItRebuiltFromAnAppendOnlyLoad() throws SQLException {
+        client.execute("DROP TABLE source; CREATE TABLE source (id int, n bigint)");
+        String pipeline = LOAD + "TRUNCATE report;" + REBUILD + "TRUNCATE source";
+        first.execute(pipeline);
+        first.assertFails("0A000", pipeline);
+        assertRows("report", "1:10");
+    }
+
+    @Test
+    void retryRemovesNoRowThatOnlyAnEarlierWriteGroupHasCopied() throws SQLException {
+        String move = "DELETE FROM report;" + REBUILD + "SELECT 1;" + SET_KEY
+                + "INSERT INTO target TABLE report; DELETE FROM source";
+        client.execute(move);
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        client.assertFails("0A000", move);
+        assertRows("source", "2:20");
+    }
+
     @Test
     @ExpectedToFail(
-            value = "no check covers a load of constants that a DELETE has removed",
+            value = "the changed rows look like those of another session",
             withExceptions = AssertionError.class)
-    void retriedLoadOfConstantsThatWereDeletedKeepsItsRebuiltTable() throws SQLException {
+    void retriedLoadThatWasUpdatedKeepsItsRebuiltTable() throws SQLException {
         for (int attempt = 0; attempt < 2; attempt++) {
-            client.execute(
-                    SET_KEY + "INSERT INTO source VALUES (1, 10); TRUNCATE report;" + REBUILD + "DELETE FROM source");
+            client.execute(LOAD + "TRUNCATE report;" + REBUILD + "UPDATE source SET n = 0");
         }
         assertRows("report", "1:10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the dropped column's values cannot be stored", withExceptions = SQLException.class)
+    void retryCompletesALoadAfterItsColumnIsCopiedAndDropped() throws SQLException {
+        interruptBeforeAppend(SET_KEY + "INSERT INTO source VALUES (2, 20)");
+        second.execute("BEGIN; INSERT INTO target TABLE source; ALTER TABLE source DROP n; COMMIT");
+        client.execute(SET_KEY + "INSERT INTO source VALUES (2, 20)");
+        assertRows("source", "1 2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no record has the first attempt's count", withExceptions = AssertionError.class)
+    void skippedStatementReportsItsOriginalRowCount() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(client.execute("DELETE FROM target;" + COPY)).isZero();
+        }
     }
 
     @Test
@@ -133,6 +191,15 @@ class DestructiveRetryTest extends TwoSessionFixture {
         client.execute("TRUNCATE target");
         client.assertFails("0A000", COPY + "TRUNCATE source");
         assertRows("target", "1:10");
+    }
+
+    @Test
+    void retryRestoresATruncatedTableFromItsWorkTable() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.execute("TRUNCATE target");
+            first.execute("TRUNCATE report;" + REBUILD + SET_KEY + "INSERT INTO target TABLE report");
+            assertRows("target", "1:10");
+        }
     }
 
     @Test
