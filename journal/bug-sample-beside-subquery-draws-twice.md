@@ -10,4 +10,4 @@
 - **Rejected:** The key alone gives all pairs of one target row one value. The joined row's values do the same for equal rows. Numbering the pairs with a window would sort a whole join.
 - **Cost:** One more column for each join below a call; not measured. An upsert from its own table that proposes a key twice, and computes `random()` in its select list, gives both rows one value.
   At a token from before the upgrade, `random()` above a semi join may have other values.
-- **Test:** `ReevaluatedScanTest.repeatsARandomSample*` and `rereadsItsOwnRowBesideARandomValue`.
+- **Test:** `ReevaluatedScanTest.repeatsARandomSample*`, `repeatsTheRowsOfACorrelatedLimit` and `rereadsItsOwnRowBesideARandomValue`.

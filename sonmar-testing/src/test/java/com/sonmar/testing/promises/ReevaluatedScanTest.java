@@ -294,6 +294,32 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     }
 
     /** With few outer rows, a correlated limit runs once for each, and with many it is decorrelated. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "j.id FROM first_copy j WHERE j.n = t.n",
+                "j.id FROM first_copy j WHERE j.n = t.n ORDER BY j.id % 2",
+                "j.id FROM first_copy j WHERE j.n = t.n ORDER BY random()",
+                "j.id FROM first_copy j WHERE j.n = t.n AND j.id IN (SELECT id FROM source)",
+                "j.id FROM first_copy j JOIN source s ON s.id = j.id WHERE j.n = t.n",
+                "j.id FROM source s JOIN first_copy j ON s.id = j.id WHERE j.n = t.n",
+                "s.id FROM source s JOIN first_copy j ON s.id = j.id AND s.n = t.n",
+                "j.id FROM first_copy j WHERE j.n = t.n GROUP BY j.id",
+                "DISTINCT j.id FROM first_copy j WHERE j.n = t.n",
+                "s.id FROM source s WHERE s.n = t.n",
+                "j.id FROM first_copy j WHERE j.n = t.n UNION SELECT s.id FROM source s WHERE s.n = t.n"
+            })
+    void repeatsTheRowsOfACorrelatedLimit(String query) throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int PRIMARY KEY, n int, m int)");
+        first.execute("INSERT INTO first_copy SELECT id, id / 4, 0 FROM generate_series(0, 1199) id");
+        first.execute("INSERT INTO source SELECT id, n FROM first_copy");
+        first.execute("BEGIN");
+        int rowCount = first.execute("DELETE FROM first_copy t WHERE id = (SELECT " + query + " LIMIT 1)");
+        second.execute("UPDATE first_copy SET m = 1 WHERE n < 20");
+        first.execute("COMMIT");
+        assertRows("(SELECT 1200 - count(*) FROM first_copy) deleted", Integer.toString(rowCount));
+    }
+
     @Test
     void repeatsARandomSampleForFewConflicts() throws SQLException {
         first.execute("INSERT INTO source SELECT id, 1 FROM generate_series(1, 10) id");
