@@ -145,6 +145,8 @@ final class DatabaseScrubber {
 
     private void replaceFiles(ZooKeeperServer server, TransactionWriter writer)
             throws IOException, ExecutionException, InterruptedException {
+        Files.createDirectories(disk.getDatabaseDirectory());
+        PeerDisk.forceFile(disk.directory());
         // Snapshots are deleted first, so that a crash leaves none without the logs that follow it.
         List<File> oldFiles = new ArrayList<>(disk.listFiles(FileSnap.SNAPSHOT_FILE_PREFIX));
         oldFiles.removeIf(file -> Util.getZxidFromName(file.getName(), FileSnap.SNAPSHOT_FILE_PREFIX) < 0);

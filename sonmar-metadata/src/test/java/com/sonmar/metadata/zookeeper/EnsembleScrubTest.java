@@ -40,6 +40,7 @@ class EnsembleScrubTest {
         CORRUPT_SNAPSHOT,
         CORRUPT_LOG,
         MISSING_LOG,
+        MISSING_DIRECTORY,
         CORRUPT_EPOCH
     }
 
@@ -123,10 +124,15 @@ class EnsembleScrubTest {
             case CORRUPT_SNAPSHOT -> invertByte(snapshot);
             case CORRUPT_LOG -> invertByte(log.toFile());
             case MISSING_LOG -> Files.delete(log);
+            case MISSING_DIRECTORY ->
+                Files.move(disk.getDatabaseDirectory(), disk.directory().resolve("removed"));
             case CORRUPT_EPOCH -> Files.writeString(epochFile, "?");
         }
-        return () ->
-                damage == Damage.CORRUPT_EPOCH ? !Files.readString(epochFile).equals("?") : !snapshot.exists();
+        return () -> switch (damage) {
+            case CORRUPT_EPOCH -> !Files.readString(epochFile).equals("?");
+            case MISSING_DIRECTORY -> Files.exists(epochFile);
+            default -> !snapshot.exists();
+        };
     }
 
     private static void invertByte(File file) throws IOException {
