@@ -6,6 +6,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -45,6 +46,7 @@ final class TestDatabase implements TableLookup {
     private final Planner planner;
     private final Map<String, TableDefinition> tables = new HashMap<>();
     private final Map<String, View> views = new HashMap<>();
+    private final Map<String, List<Column>> systemTables = new HashMap<>();
     /** By table ID and primary key; the key of an append-only row is its index. */
     private final Map<Long, Map<Object, List<Value>>> rows = new HashMap<>();
 
@@ -88,6 +90,15 @@ final class TestDatabase implements TableLookup {
     @Override
     public Optional<View> findViewById(long id) {
         return views.values().stream().filter(view -> view.id() == id).findAny();
+    }
+
+    @Override
+    public Optional<List<Column>> findSystemTable(String qualifiedName) {
+        return Optional.ofNullable(systemTables.get(qualifiedName));
+    }
+
+    void putSystemTable(String qualifiedName, List<Column> columns) {
+        systemTables.put(qualifiedName, columns);
     }
 
     void putView(View view) {

@@ -6,10 +6,12 @@ import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the output columns of each select item
  * @param literalOffsets the offset of each literal, by the identity of its value
  * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone
+ * @param omittedSystemColumns the columns that its system tables have gained since
  */
 record NameUses(
         String sql,
@@ -26,12 +29,20 @@ record NameUses(
         Map<ColumnName, RelationUse> columns,
         Map<SelectItem, List<Output>> outputs,
         IdentityHashMap<Value, Integer> literalOffsets,
-        IdentityHashMap<Value, String> zonedLiterals) {
+        IdentityHashMap<Value, String> zonedLiterals,
+        Set<String> omittedSystemColumns) {
     /** {@code table} is null unless a star selects the output from one table. */
     record Output(String label, Scope.@Nullable Table table) {}
 
     NameUses(String sql) {
-        this(sql, new HashMap<>(), new HashMap<>(), new HashMap<>(), new IdentityHashMap<>(), new IdentityHashMap<>());
+        this(
+                sql,
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                new IdentityHashMap<>(),
+                new IdentityHashMap<>(),
+                new HashSet<>());
     }
 
     void addColumn(ColumnName column, Scope scope, Scope.Field field) {

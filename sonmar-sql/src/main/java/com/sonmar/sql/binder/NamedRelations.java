@@ -27,6 +27,9 @@ final class NamedRelations {
     private static final int MAX_VIEW_EXPANSION_COUNT = 1000;
     private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
+    /** By system table, the last column, which did not exist when the views without a time zone were stored. */
+    private static final Map<String, String> ADDED_SYSTEM_COLUMNS = Map.of("sonmar.grants", "table_dropped");
+
     private final TableLookup tables;
     private final Map<Long, TableDefinition> storedTablesById = new HashMap<>();
 
@@ -36,6 +39,7 @@ final class NamedRelations {
     /** Receives the names of the view text that is being bound, if that text is to be rewritten. */
     private @Nullable NameUses uses;
 
+    private boolean omitsAddedSystemColumns;
     private int viewExpansionCount;
     private int viewDepth;
     private boolean omitsWholeRows;
@@ -55,7 +59,15 @@ final class NamedRelations {
         if (columns != null) {
             PlanNode plan = new PlanNode.TableFunction(
                     systemName, List.of(), columns.stream().map(Column::type).toList());
-            return BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
+            BoundQuery table = BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
+            String omittedName = omitsAddedSystemColumns ? ADDED_SYSTEM_COLUMNS.get(systemName) : null;
+            if (omittedName != null) {
+                recordUse(names -> names.omittedSystemColumns().add(omittedName));
+            }
+            List<String> names = getNames(columns).stream()
+                    .filter(name -> !name.equals(omittedName))
+                    .toList();
+            return new BoundQuery(table.input(), names, table.outputs());
         }
 
         Source source = sources.get(reference.name());
@@ -165,6 +177,8 @@ final class NamedRelations {
         }
         Map<String, Source> outerSources = sources;
         NameUses outerUses = uses;
+        boolean outerOmitsAddedSystemColumns = omitsAddedSystemColumns;
+        omitsAddedSystemColumns = timeZone == null;
         sources = viewSources;
         uses = viewUses;
         String outerTimeZone = context.getCoercions().replaceLiteralTimeZone(timeZone);
@@ -181,6 +195,7 @@ final class NamedRelations {
             viewDepth--;
             sources = outerSources;
             uses = outerUses;
+            omitsAddedSystemColumns = outerOmitsAddedSystemColumns;
             context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
         }
     }

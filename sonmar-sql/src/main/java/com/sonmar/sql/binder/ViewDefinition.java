@@ -84,14 +84,15 @@ public final class ViewDefinition {
         };
     }
 
-    /** Returns nothing if {@code sql} does not bind. */
+    /** Returns nothing unless {@code sql} binds, with the view's number of columns. */
     private Optional<PlanNode> planText(String sql, Map<String, Source> sources, @Nullable NameUses recordedUses) {
         try {
             BindContext context = new BindContext(SqlParser.parseViewQuery(sql), tables, List.of());
-            return Optional.of(context.getNamedRelations()
-                    .bindViewText(context, sql, sources, view.timeZone(), recordedUses)
-                    .toRelation()
-                    .toPlan());
+            BoundQuery query =
+                    context.getNamedRelations().bindViewText(context, sql, sources, view.timeZone(), recordedUses);
+            return query.outputs().size() == columnNames.size()
+                    ? Optional.of(query.toRelation().toPlan())
+                    : Optional.empty();
         } catch (SonmarException e) {
             return Optional.empty();
         }
