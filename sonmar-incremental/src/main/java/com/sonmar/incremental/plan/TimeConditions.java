@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record TimeConditions(TimeRanges times, List<Condition> window, List<Condition> nested) {
     private static final Duration LOOKAHEAD = Duration.ofSeconds(30);
 
-    /** Both sets may be too wide, and overlap. */
+    /** Both sets may be too wide, and overlap. The predicate is NULL only if the time is. */
     record Condition(Expression predicate, TimeRanges trueTimes, TimeRanges falseTimes) {
         /** Returns null unless {@code expression} is a comparison that bounds the time column, and reads no other. */
         static @Nullable Condition match(Expression expression, Fragment fragment) {
@@ -38,11 +38,16 @@ public record TimeConditions(TimeRanges times, List<Condition> window, List<Cond
                 return null;
             }
             List<Expression> operands = Expressions.getChildren(Expressions.remapColumns(expression, _ -> 0));
+            // A function's comparison with itself is bounded although the function may be NULL.
+            if (operands.getFirst().equals(operands.getLast())
+                    && !(operands.getFirst() instanceof Expression.ColumnReference)) {
+                return null;
+            }
             TimeRanges trueTimes = findTimes(operator, operands, timeColumn, fragment);
             TimeRanges falseTimes = findTimes(operator.negate(), operands, timeColumn, fragment);
-            return trueTimes.equals(TimeRanges.ALL) && falseTimes.equals(TimeRanges.ALL)
-                    ? null
-                    : new Condition(expression, trueTimes, falseTimes);
+            boolean isUnbounded = trueTimes.equals(TimeRanges.ALL) && falseTimes.equals(TimeRanges.ALL);
+            boolean isAlwaysNull = trueTimes.equals(TimeRanges.NONE) && falseTimes.equals(TimeRanges.NONE);
+            return isUnbounded || isAlwaysNull ? null : new Condition(expression, trueTimes, falseTimes);
         }
 
         private static TimeRanges findTimes(

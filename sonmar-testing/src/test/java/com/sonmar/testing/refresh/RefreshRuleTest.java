@@ -82,6 +82,33 @@ class RefreshRuleTest {
         }
     }
 
+    /** A comparison that is false at no time can still be NULL. */
+    @Test
+    void comparisonOfANullableFunctionOfTimeIsNoWindow() throws SQLException {
+        String nullable = "nullif(extract(second FROM t), 10)";
+        for (String condition : List.of("%1$s = %1$s", "%1$s >= %1$s", "NOT (%1$s <> %1$s)")) {
+            for (String panel : List.of(
+                    "SELECT count(*) FROM events WHERE t >= '2024-06-01' AND %s",
+                    "SELECT count(*) FILTER (WHERE %s) FROM events")) {
+                for (int index = 0; index < WARM_UP_COUNT; index++) {
+                    checker.checkRefresh(panel.formatted(condition.formatted(nullable)));
+                }
+                checker.checkRefresh(panel.formatted(condition.formatted("nullif(extract(second FROM t), 11)")));
+            }
+        }
+    }
+
+    /** The bound alternates between NULL and a time, so the same rows leave and enter the filter. */
+    @Test
+    void boundThatBecomesNullChangesEveryRow() throws SQLException {
+        String panel = "SELECT count(*) FILTER (WHERE t < CASE WHEN extract(microseconds FROM now()) % 2000 < 1000"
+                + " THEN now() END) FROM events";
+        for (int index = 0; index < 40; index++) {
+            checker.execute(writeInsert("events", index, index));
+            checker.checkRefresh(panel);
+        }
+    }
+
     /** The earliest times of the expiring bucket are all that its minimum has counted. */
     @Test
     void expiringBucketThatForgetsItsExtremumIsCountedAgainAlone() throws SQLException {
