@@ -2,6 +2,7 @@ package com.sonmar.tiering.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -320,16 +321,21 @@ final class ImportPlanner {
         return Stream.concat(Stream.of(source.path()), copyPathsByDigest.get(source.digest()).stream());
     }
 
-    /** Partitions that link to one file have a source each, and share a real path after DROP COLUMN. */
+    /**
+     * A version of a link's target takes precedence over one of its former target. Partitions that link to one file have a source
+     * each, and share a real path after DROP COLUMN.
+     */
     private ImportLedger.Source findLastVersion(SourceFile file, List<ImportLedger.Source> versions) {
-        ImportLedger.Origin last = versions.getLast().origin();
+        ImportLedger.Source lastVersion =
+                Iterables.getLast(listVersions(List.of(file.getRealPath()), file.getRealPath()), versions.getLast());
+        ImportLedger.Origin last = lastVersion.origin();
         return Stream.of(sourcesByGivenPath.get(file.getGivenPath()), sourcesByPath.get(file.getCanonicalPath()))
                 .flatMap(sources -> sources.reversed().stream())
                 .filter(source -> last != null
                         && source.origin() instanceof ImportLedger.Origin origin
                         && origin.byteDigest().equals(last.byteDigest()))
                 .findFirst()
-                .orElse(versions.getLast());
+                .orElse(lastVersion);
     }
 
     private boolean wasCopy(SourceFile file, ImportLedger.Source source) {

@@ -102,6 +102,45 @@ class ImportLinkTest {
                 .hasMessageContaining("a corrected copy replaced its rows");
     }
 
+    @Test
+    void replacesTheVersionOfALinksTargetAndNotOfItsFormerTarget() throws IOException {
+        for (String suffix : List.of("", "/a.parquet")) {
+            TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+            Importer importer = createImporter();
+            Path firstDay = Files.createDirectories(directory.resolve("day1"));
+            Path secondDay = Files.createDirectories(directory.resolve("day2"));
+            writeId("day1/a.parquet", 1);
+            writeId("day2/a.parquet", 2);
+            importer.importFiles(table.name(), List.of(firstDay, secondDay), ChangedFilePolicy.REFUSE);
+            Path link = switchLink("latest.parquet", Path.of(firstDay + suffix));
+            importer.importFiles(table.name(), List.of(link), ChangedFilePolicy.REFUSE);
+
+            writeId("day2/a.parquet", 3);
+            switchLink("latest.parquet", Path.of(secondDay + suffix));
+            importer.importFiles(table.name(), List.of(link), ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table)).containsExactlyInAnyOrder(List.of(1L), List.of(3L));
+        }
+    }
+
+    @Test
+    void replacesPartitionsThatLinkToOneFileSeparately() throws IOException {
+        Column day = new Column(2, "day", DataType.BIGINT, false);
+        TableDefinition table = fixture.createTable(List.of(ID, day), List.of(), null);
+        Path target = writeId("_shared.parquet", 1);
+        List<Path> partitions = List.of(directory.resolve("day=1"), directory.resolve("day=2"));
+        for (Path partition : partitions) {
+            Files.createSymbolicLink(Files.createDirectory(partition).resolve("a.parquet"), target);
+        }
+        createImporter().importFiles(table.name(), partitions, ChangedFilePolicy.REFUSE);
+
+        writeId("_shared.parquet", 2);
+        for (Path partition : partitions) {
+            createImporter().importFiles(table.name(), List.of(partition), ChangedFilePolicy.REPLACE);
+        }
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(0, 1)))
+                .containsExactlyInAnyOrder(List.of(2L, 1L), List.of(2L, 2L));
+    }
+
     private Path switchLink(String name, Path target) throws IOException {
         Path link = directory.resolve(name);
         Files.deleteIfExists(link);
