@@ -76,7 +76,17 @@ record RowChange(
         if (positionOrder == 0) {
             return sendOrder;
         }
-        return sendOrder == -positionOrder && isPositionDoubtful(other, positionOrder) ? 0 : positionOrder;
+        if (sendOrder != -positionOrder || !isPositionDoubtful(other, positionOrder)) {
+            return positionOrder;
+        }
+        return (sendOrder > 0 ? isStreamedAfterSnapshot(other) : other.isStreamedAfterSnapshot(this)) ? sendOrder : 0;
+    }
+
+    /** The stream that follows a snapshot can start below its position. The database's clock confirms the order of sending. */
+    private boolean isStreamedAfterSnapshot(RowChange read) {
+        return kind != Kind.SNAPSHOT_READ
+                && read.kind == Kind.SNAPSHOT_READ
+                && compareTimes(timestamp, read.commitMillis) > 0;
     }
 
     /** Returns whether this event is older than {@code previous}, which has a lower offset in the same partition. */

@@ -53,6 +53,29 @@ class DebeziumOrderTest extends KafkaFixture {
         assertThat(queryText("SELECT count(*), min(lsn) FROM " + name)).isEqualTo("3000 6000");
     }
 
+    /** The update was logged before the snapshot's position. If it was also sent before the snapshot, a clock has stepped back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeThatIsStreamedAfterASnapshotFollowsIt(boolean isSentAfterSnapshot) throws Exception {
+        String name = "snapshot_" + isSentAfterSnapshot;
+        String event =
+                "{\"op\": \"%s\", \"after\": {\"id\": 1, \"lsn\": %d}, \"source\": {\"lsn\": %2$d, \"ts_ms\": %d}}";
+        long snapshotMillis = START_MILLIS + (isSentAfterSnapshot ? 0 : 5000);
+        createTableAndTopic(name, 2);
+        broker.sendRecords(Stream.of(
+                new ProducerRecord<>(name, 0, START_MILLIS + 10, formatKey(1), event.formatted("r", 9, snapshotMillis)),
+                new ProducerRecord<>(
+                        name, 1, START_MILLIS + 20, formatKey(1), event.formatted("u", 8, START_MILLIS - 1))));
+        createDebeziumSource(name, "");
+
+        if (isSentAfterSnapshot) {
+            assertThat(waitForErrorOrEnd(name)).isEqualTo("null");
+            assertThat(queryText("SELECT * FROM " + name)).isEqualTo("1 8");
+        } else {
+            assertThat(waitForErrorOrEnd(name)).contains("order of the changes");
+        }
+    }
+
     @Test
     void anOlderEventInTheSamePartitionIsSkipped() throws Exception {
         createTableAndTopic("resent", 1);
