@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose results are small, or whose operators can spill, succeed with a limit far below their input. */
 class SpillingQueryTest {
@@ -86,13 +85,41 @@ class SpillingQueryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an aggregation computes its arguments for a whole batch",
-            withExceptions = SQLException.class)
     void aggregatesLongValuesComputedFromShortOnes() throws SQLException {
         assertThat(cluster.queryRows("""
                         SELECT sum(length(body))
                         FROM (SELECT max(repeat(md5(id::text), 31250)) AS body FROM generate_series(1, 300) id GROUP BY id) q""")).containsExactly(List.of("300000000"));
+    }
+
+    /** {@code LONG(x)} has 16,000 characters, so the values of 3,000 rows take twice the memory limit. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            3000    | SELECT count(*) FROM (SELECT DISTINCT LONG(id) FROM source) q
+            3000    | SELECT count(DISTINCT LONG(id)) FROM source
+            3000    | SELECT count(*) FROM (SELECT 1 FROM source GROUP BY id, LONG(id % 2)) q
+            4498500 | SELECT sum(s) FROM (SELECT sum(id) AS s, max(LONG(id)) AS m FROM source GROUP BY id) q WHERE length(m) = 16000
+            2999    | SELECT count(m) FROM (SELECT min(LONG(3000 / id)) FILTER (WHERE id > 0) AS m FROM source GROUP BY id) q
+            3000    | SELECT count(LONG(id)) FROM source
+            4495501 | SELECT sum(a.id) FROM source a JOIN source b ON LONG(a.id + 1) = LONG(b.id) AND a.id < b.id
+            45      | SELECT sum(b.id) FROM source a JOIN generate_series(0, 9) b (id) ON LONG(a.id) = LONG(b.id)
+            5990    | SELECT count(*) FROM source a FULL JOIN source b ON LONG(a.id + 2990) = LONG(b.id)
+            2999    | SELECT sum(a.id) FROM source a LEFT JOIN source b ON LONG(a.id + 1) = LONG(b.id) WHERE b.id IS NULL
+            4498500 | SELECT sum(id) FROM source a WHERE EXISTS (SELECT FROM generate_series(0, 3999) b (n) WHERE LONG(a.id) = LONG(n))
+            2999    | SELECT sum(id) FROM source a WHERE NOT EXISTS (SELECT FROM source b WHERE LONG(a.id + 1) = LONG(b.id))
+            2000    | SELECT count(*) FROM (SELECT id, lag(LONG(id)) OVER (PARTITION BY id / 3 ORDER BY id) AS v FROM source) q WHERE v = LONG(id - 1)
+            1000    | SELECT count(*) FROM (SELECT id, max(LONG(id)) OVER (PARTITION BY id / 3) AS v FROM source) q WHERE v = LONG(id)
+            3000    | SELECT count(*) FROM (SELECT string_agg(LONG(id), '') OVER (PARTITION BY id / 2) AS v FROM source) q WHERE length(v) = 32000
+            3000    | SELECT max(n) FROM (SELECT count(LONG(id)) OVER (ORDER BY id) AS n FROM source) q
+            """)
+    void computesLongKeysAndArguments(String expected, String query) throws SQLException {
+        String expanded = query.replaceAll("LONG\\(([^)]*)\\)", "repeat(md5(($1)::text), 500)");
+
+        for (String source : List.of("sales WHERE id < 3000", "generate_series(0, 2999) id")) {
+            assertThat(cluster.queryRows(
+                            "WITH source AS NOT MATERIALIZED (SELECT id FROM %s) %s".formatted(source, expanded)))
+                    .as(source)
+                    .containsExactly(List.of(expected));
+        }
     }
 
     @Test

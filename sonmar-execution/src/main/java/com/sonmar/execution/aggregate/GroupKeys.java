@@ -5,6 +5,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.Representation;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.key.DistinctRows;
@@ -16,7 +17,10 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,10 @@ final class GroupKeys {
     private static final int MIN_ENCODED_ROW_COUNT = 256;
 
     private final Projection keys;
+
+    /** The indexes of the keys that may be far longer than their inputs. */
+    private final int[] longKeys;
+
     private final Supplier<List<Input>> inputs;
 
     /** {@code granuleMicros} is 0 if the keys depend on the column's exact value. */
@@ -42,10 +50,14 @@ final class GroupKeys {
 
     GroupKeys(List<Expression> expressions, EvaluationContext context) {
         keys = new Projection(expressions, context);
+        longKeys = IntStream.range(0, expressions.size())
+                .filter(key -> Projection.canOutgrowInput(expressions.get(key)))
+                .toArray();
         inputs = Suppliers.memoize(() -> findInputs(expressions, context));
     }
 
-    RowGroups assignGroups(GroupTable table, Batch rows) {
+    /** Computes the keys of {@code rows}, passes the long ones to {@code sizeCheck}, and returns what assigns the rows their groups. */
+    Function<GroupTable, RowGroups> evaluateKeys(Batch rows, Consumer<Vector> sizeCheck) {
         List<Input> columns = rows.rowCount() < MIN_ENCODED_ROW_COUNT ? List.of() : inputs.get();
         if (!columns.isEmpty()
                 && DistinctRows.findCodes(
@@ -53,9 +65,20 @@ final class GroupKeys {
                                 columns.size(),
                                 (index, maxCodeCount) -> columns.get(index).findCodes(rows, maxCodeCount))
                         instanceof RowCodes codes) {
-            return table.assignCodeGroups(codes, firstRows -> keys.evaluate(rows.select(firstRows, firstRows.length)));
+            int[] firstRows = codes.findFirstRows();
+            Batch firstKeys = evaluateChecked(rows.select(firstRows, firstRows.length), sizeCheck);
+            return table -> table.assignCodeGroups(codes, firstRows, firstKeys);
         }
-        return table.assignRowGroups(keys.evaluate(rows), SharedArrays.getPool().takeInts(rows.rowCount()));
+        Batch allKeys = evaluateChecked(rows, sizeCheck);
+        return table -> table.assignRowGroups(allKeys, SharedArrays.getPool().takeInts(rows.rowCount()));
+    }
+
+    private Batch evaluateChecked(Batch rows, Consumer<Vector> sizeCheck) {
+        Batch values = keys.evaluate(rows);
+        for (int key : longKeys) {
+            sizeCheck.accept(values.getColumn(key));
+        }
+        return values;
     }
 
     /** Returns nothing if no key is computed, or if the columns do not determine the keys or have no cheap codes. */

@@ -9,7 +9,6 @@ import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -125,17 +124,17 @@ public final class GroupTable {
             return new RowGroups(RowCodes.ofConstant(keys.rowCount()), null);
         }
         if (DistinctRows.findCodes(keys) instanceof RowCodes codes) {
-            return assignCodeGroups(codes, rows -> keys.select(rows, rows.length));
+            int[] firstRows = codes.findFirstRows();
+            return assignCodeGroups(codes, firstRows, keys.select(firstRows, firstRows.length));
         }
         lookUpGroups(keys, buffer);
         return new RowGroups(new RowCodes(buffer, groupCount, keys.rowCount()), null);
     }
 
-    /** Returns the groups of rows whose {@code codes} determine their keys. {@code keyReader} returns the keys of the given rows. */
-    RowGroups assignCodeGroups(RowCodes codes, Function<int[], Batch> keyReader) {
-        int[] firstRows = codes.findFirstRows();
+    /** Returns the groups of rows whose {@code codes} determine their keys. {@code firstKeys} are those of the codes' {@code firstRows}. */
+    RowGroups assignCodeGroups(RowCodes codes, int[] firstRows, Batch firstKeys) {
         int[] firstGroups = new int[firstRows.length];
-        lookUpGroups(keyReader.apply(firstRows), firstGroups);
+        lookUpGroups(firstKeys, firstGroups);
         return new RowGroups(codes, codes.indexByCode(firstRows, firstGroups));
     }
 

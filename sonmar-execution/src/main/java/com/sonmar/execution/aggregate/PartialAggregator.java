@@ -3,7 +3,11 @@ package com.sonmar.execution.aggregate;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.batch.Projection;
+import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -14,7 +18,9 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +46,59 @@ public final class PartialAggregator {
 
     /** {@code argument} is null for {@code count(*)}. */
     private record Input(
-            @Nullable Evaluator argument, @Nullable RowFilter filter) {}
+            @Nullable Evaluator argument, @Nullable RowFilter filter, boolean canOutgrowRows) {}
+
+    /** An input's values for {@code rows}, which are null if it has no filter. {@code values} is null for {@code count(*)}. */
+    private static final class InputValues {
+        private final int @Nullable [] rows;
+        private final int rowCount;
+        private final @Nullable Vector values;
+
+        InputValues(Input input, Batch batch) {
+            if (input.filter() instanceof RowFilter filter) {
+                int[] selected = SharedArrays.getPool().takeInts(batch.rowCount());
+                rowCount = filter.selectRows(batch, null, batch.rowCount(), selected);
+                rows = selected;
+            } else {
+                rowCount = batch.rowCount();
+                rows = null;
+            }
+            values = input.argument() == null ? null : input.argument().evaluate(batch, rows, rowCount);
+        }
+
+        void addTo(Accumulator accumulator, RowGroups allGroups) {
+            RowGroups groups = rows == null ? allGroups : allGroups.selectRows(rows, rowCount);
+            if (values == null) {
+                ((CountAccumulator) accumulator).addRows(groups);
+            } else {
+                accumulator.addNullableValues(groups, values);
+            }
+        }
+    }
+
+    /** The keys and arguments of several rows are too long to hold at once. No table has changed. */
+    private static final class SliceTooLargeException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
+
+    /** Bounds the total size of a slice's long values, as a table would copy them. */
+    private static final class SizeCheck implements Consumer<Vector> {
+        private long remainingBytes;
+
+        SizeCheck(int rowCount) {
+            remainingBytes = rowCount <= 1
+                    ? Long.MAX_VALUE
+                    : GrowthLimit.MAX_GROWTH_BYTES + GrowthLimit.MAX_ROW_GROWTH_BYTES * rowCount;
+        }
+
+        @Override
+        public void accept(Vector values) {
+            remainingBytes -= values.getFlatSizeInBytes();
+            if (remainingBytes < 0) {
+                throw new VectorTooLargeException();
+            }
+        }
+    }
 
     /** The aggregates are neither DISTINCT nor ordered-set. */
     public PartialAggregator(List<Expression> groupKeys, List<AggregateCall> aggregates, EvaluationContext context) {
@@ -53,7 +111,8 @@ public final class PartialAggregator {
                     call.arguments().isEmpty()
                             ? null
                             : ExpressionCompiler.compile(call.arguments().getFirst(), context),
-                    filter == null ? null : ExpressionCompiler.compileFilter(filter, context)));
+                    filter == null ? null : ExpressionCompiler.compileFilter(filter, context),
+                    call.arguments().stream().anyMatch(Projection::canOutgrowInput)));
         }
     }
 
@@ -68,9 +127,27 @@ public final class PartialAggregator {
 
     /**
      * Passes {@code rows} to {@code consumer} in slices, each of which grows a table of {@code groupCount} groups by at most a
-     * quarter or by one core's part of the budget. The consumer reserves the table's size after each slice.
+     * quarter or by one core's part of the budget. The consumer calls {@link #addRows} first, and then reserves the table's size.
+     * If that call finds the computed keys or arguments too long, the consumer gets the same rows again in smaller slices.
      */
     public void splitRows(Batch rows, IntSupplier groupCount, MemoryBudget budget, Consumer<Batch> consumer) {
+        int[] addedRowCount = {0};
+        int maxRowCount = rows.rowCount();
+        do {
+            Batch slice = sliceRows(rows, addedRowCount[0], maxRowCount);
+            try {
+                splitByGroupCount(slice, groupCount, budget, part -> {
+                    consumer.accept(part);
+                    addedRowCount[0] += part.rowCount();
+                });
+            } catch (SliceTooLargeException _) {
+                Cancellation.checkInterrupted();
+                maxRowCount = Math.ceilDiv(slice.rowCount(), 2);
+            }
+        } while (addedRowCount[0] < rows.rowCount());
+    }
+
+    private void splitByGroupCount(Batch rows, IntSupplier groupCount, MemoryBudget budget, Consumer<Batch> consumer) {
         if (!isWide()) {
             consumer.accept(rows);
             return;
@@ -96,38 +173,46 @@ public final class PartialAggregator {
 
     private int countGroups(Batch rows) {
         GroupTable distinctKeys = new GroupTable(keyTypes, List.of());
-        SharedArrays.runScoped(() -> keys.assignGroups(distinctKeys, rows));
+        SharedArrays.runScoped(() -> {
+            var _ = evaluateLongValues(rows, new InputValues[0]).apply(distinctKeys);
+        });
         return distinctKeys.getGroupCount();
     }
 
-    /** Adds {@code rows} to a table that {@link #createTable} returned. */
+    /** Adds {@code rows} to a table that {@link #createTable} returned. Rows with long computed values must come from {@link #splitRows}. */
     public void addRows(GroupTable table, Batch rows) {
         SharedArrays.runScoped(() -> {
-            RowGroups groups = keys.assignGroups(table, rows);
+            @Nullable InputValues[] longValues = new InputValues[inputs.size()];
+            RowGroups groups = evaluateLongValues(rows, longValues).apply(table);
             // count(*) is last, because a sum counts the rows as a side effect.
             for (boolean hasArgument : new boolean[] {true, false}) {
                 for (int i = 0; i < inputs.size(); i++) {
                     Input input = inputs.get(i);
+                    InputValues known = longValues[i];
                     Accumulator accumulator = table.getAccumulator(i);
                     if ((input.argument() != null) == hasArgument) {
-                        SharedArrays.runScoped(() -> addInput(accumulator, input, groups, rows));
+                        SharedArrays.runScoped(() ->
+                                (known != null ? known : new InputValues(input, rows)).addTo(accumulator, groups));
                     }
                 }
             }
         });
     }
 
-    private static void addInput(Accumulator accumulator, Input input, RowGroups allGroups, Batch batch) {
-        RowGroups groups = allGroups;
-        int[] rows = null;
-        if (input.filter() != null) {
-            rows = SharedArrays.getPool().takeInts(batch.rowCount());
-            groups = groups.selectRows(rows, input.filter().selectRows(batch, null, batch.rowCount(), rows));
-        }
-        if (input.argument() == null) {
-            ((CountAccumulator) accumulator).addRows(groups);
-        } else {
-            accumulator.addNullableValues(groups, input.argument().evaluate(batch, rows, groups.getRowCount()));
+    /** Computes all that may be too long before a table changes: the keys, and the long inputs for which {@code longValues} has room. */
+    private Function<GroupTable, RowGroups> evaluateLongValues(Batch rows, @Nullable InputValues[] longValues) {
+        SizeCheck sizeCheck = new SizeCheck(rows.rowCount());
+        try {
+            for (int i = 0; i < longValues.length; i++) {
+                if (inputs.get(i).canOutgrowRows()) {
+                    InputValues input = new InputValues(inputs.get(i), rows);
+                    sizeCheck.accept(Objects.requireNonNull(input.values));
+                    longValues[i] = input;
+                }
+            }
+            return keys.evaluateKeys(rows, sizeCheck);
+        } catch (VectorTooLargeException e) {
+            throw rows.rowCount() <= 1 ? e : new SliceTooLargeException();
         }
     }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Short statements whose rows exceed the gateway's heap. */
 class WriteHeapTest {
@@ -84,7 +83,6 @@ class WriteHeapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Group keys are computed for a whole batch", withExceptions = SQLException.class)
     void groupsByKeysThatOutgrowTheirBatch() throws SQLException {
         assertThat(
                         client.queryValue(
