@@ -21,6 +21,7 @@ import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -61,6 +62,11 @@ public final class PendingSchemaChanges {
     private final Map<Long, Long> truncateVersionsByTableId = new HashMap<>();
 
     private boolean allowsConcurrentTruncate;
+
+    /** Saves each write of a script the replay of its DDL. */
+    private @Nullable Replay lastReplay;
+
+    private record Replay(Cut cut, long baseVersion, List<Step> steps, Catalog catalog) {}
 
     /**
      * @param stagingName the table that the command renames, if the step creates one
@@ -171,7 +177,20 @@ public final class PendingSchemaChanges {
 
     /** Returns the catalog of {@code cut} as the transaction sees it. */
     public Catalog getCatalog(PinnedCut cut) {
-        return steps.isEmpty() ? cut.getCatalog() : createDraft(cut).getCatalog();
+        if (steps.isEmpty()) {
+            return cut.getCatalog();
+        }
+        if (lastReplay == null
+                || !lastReplay.cut().equals(cut.getCut())
+                || lastReplay.baseVersion() != cut.getCatalog().getVersion()
+                || !lastReplay.steps().equals(steps)) {
+            lastReplay = new Replay(
+                    cut.getCut(),
+                    cut.getCatalog().getVersion(),
+                    List.copyOf(steps),
+                    createDraft(cut).getCatalog());
+        }
+        return lastReplay.catalog();
     }
 
     private CatalogDraft createDraft(PinnedCut cut) {
@@ -315,6 +334,7 @@ public final class PendingSchemaChanges {
     /** Discards all but the first {@code stepCount} steps. */
     public void rollBackTo(int stepCount) {
         allowsConcurrentTruncate = false;
+        lastReplay = null;
         if (stepCount == steps.size()) {
             return;
         }
