@@ -19,8 +19,11 @@ class ViewHeapTest {
 
     @Test
     void answersPanelsWhoseViewsExceedTheHeapTogether() throws SQLException {
-        try (TestCluster cluster = TestCluster.start(
-                options -> options.setNodeCount(Role.WORKER, 2).setHeapBytes(5L << 30))) {
+        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 2)
+                .setHeapBytes(5L << 30)
+                // The panels saturate the cores, and a worker that is only slow must not count as failed.
+                .putSetting("query.worker-timeout", "1m")
+                .putSetting("metadata.session-timeout", "2m"))) {
             cluster.execute(
                     """
                     CREATE TABLE sales (t timestamptz, customer bigint, store int, day int, amount numeric(12,2))
