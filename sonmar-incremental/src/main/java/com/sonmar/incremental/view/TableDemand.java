@@ -99,7 +99,10 @@ final class TableDemand {
         CubePlan cubePlan = !needsCube
                 ? null
                 : CubePlanner.planCube(
-                        plan.body(), listVaryingColumns(plan.getFragment().table()));
+                        ViewPlan.create(plan.createStateFragment())
+                                .orElseThrow()
+                                .body(),
+                        listVaryingColumns(plan.getFragment().table()));
         TimeRanges minutes = plan.findHistory().alignOutward(TimeUnit.MINUTES.toMicros(1));
         return (cubePlan != null || !needsCube)
                 && readAheads
