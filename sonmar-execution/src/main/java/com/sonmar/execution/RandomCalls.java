@@ -38,6 +38,15 @@ public final class RandomCalls {
         });
     }
 
+    /** Returns {@code expression} with no arguments in its calls, which serves to compare it with a copy of its text. */
+    public static Expression eraseCallSites(Expression expression) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Call call && call.function().equals(FUNCTION)
+                        ? new Expression.Call(FUNCTION, List.of(), call.type())
+                        : node);
+    }
+
     /** Passes further arguments to each unsealed call in {@code expression}. It calls {@code arguments} only if there is one. */
     public static Expression bindArguments(Expression expression, Supplier<List<Expression>> arguments) {
         return Expressions.rewrite(

@@ -111,3 +111,6 @@ SELECT store_id, (WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WH
 SELECT (SELECT a + 1), (SELECT b + 1), (SELECT a - b), (SELECT b - a), (SELECT (SELECT a + 1) + (SELECT n + 1) FROM generate_series(5, 5) n) FROM (VALUES (1, 20), (3, 40)) v (a, b)
 SELECT CASE WHEN a > 0 THEN (SELECT 6 / a) END, CASE WHEN a < 0 THEN (SELECT 6 / a) END FROM (VALUES (-1), (0), (2)) v (a)
 SELECT (SELECT a + 1), sum((SELECT a + 1)), rank() OVER (ORDER BY (SELECT a + 1)) FROM (VALUES (1), (1), (2), (3)) v (a) WHERE (SELECT a + 1) < 4 GROUP BY a HAVING (SELECT a + 1) > 0
+SELECT floor(random() * 0) + store_id, count(*) FROM events GROUP BY floor(random() * 0) + store_id
+SELECT count(*) FROM (SELECT DISTINCT floor(random() * 2) FROM generate_series(1, 200) ORDER BY floor(random() * 2)) s
+SELECT count(*) FROM (SELECT random() AS r FROM generate_series(1, 2000) ORDER BY random() LIMIT 20) s WHERE r < 0.1

@@ -196,8 +196,8 @@ final class SelectBinder {
 
     private Expression bindKey(Clause clause, ExpressionNode node, int outputIndex) {
         if (outputIndex == SelectList.NOT_FOUND) {
-            return context.getCoercions()
-                    .resolveUnknown(binder.withClause(clause).bind(node));
+            return list.matchRandomKey(context.getCoercions()
+                    .resolveUnknown(binder.withClause(clause).bind(node)));
         }
         Expression key =
                 context.getCoercions().resolveUnknown(list.expressions().get(outputIndex));
