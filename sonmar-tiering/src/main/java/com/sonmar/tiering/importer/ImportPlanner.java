@@ -276,7 +276,7 @@ final class ImportPlanner {
         Set<Path> listedPaths = files.stream().map(SourceFile::getRealPath).collect(Collectors.toSet());
         for (SourceFile file : files) {
             List<ImportLedger.Source> versions = listVersions(file);
-            if (versions.isEmpty() || versions.contains(sourcesByFile.get(file))) {
+            if (versions.isEmpty() || (versions.contains(sourcesByFile.get(file)) && !wasRestored(file))) {
                 continue;
             }
             ImportLedger.Source version = findLastVersion(file, versions);
@@ -305,16 +305,43 @@ final class ImportPlanner {
         }
     }
 
+    /** Returns whether an earlier version has overwritten the last one. A link that returns to a former target overwrites nothing. */
+    private boolean wasRestored(SourceFile file) {
+        List<ImportLedger.Source> versions = listVersions(List.of(file.getRealPath()), file.getRealPath());
+        return versions.contains(sourcesByFile.get(file))
+                && versions.getLast().origin() instanceof ImportLedger.Origin last
+                && !last.byteDigest().equals(file.getIdentity().getOrigin().byteDigest());
+    }
+
     /**
      * Returns whether the path of {@code file} had {@code version} only through a link to its original or to another listed file. The
-     * ledger does not record a link's target, so any file that had the content may have been it.
+     * ledger does not record a link's target, so this throws if an unlisted path may have been it, unless the original's path shows that.
      */
     private boolean wasLinkToListedFile(SourceFile file, ImportLedger.Source version, Set<Path> listedPaths) {
         if (listVersions(List.of(file.getRealPath()), file.getRealPath()).contains(version)) {
             return false;
         }
-        Set<Path> targets = resolveOtherPaths(streamPaths(version), file).collect(Collectors.toSet());
-        return targets.size() == 1 || listedPaths.containsAll(targets);
+        Path original = resolvePath(Path.of(version.path()));
+        List<Path> unlistedCopies = resolveOtherPaths(copyPathsByDigest.get(version.digest()).stream(), file)
+                .filter(path -> !path.equals(original) && !listedPaths.contains(path))
+                .toList();
+        if (unlistedCopies.isEmpty()) {
+            return true;
+        }
+        // The former target, if the original was imported through the same directory link.
+        Path formerTarget = resolvePath(Path.of(version.path())
+                .resolve(Path.of(version.toGivenPath()).relativize(file.getGivenPath()))
+                .normalize());
+        if (unlistedCopies.contains(formerTarget) && Files.exists(formerTarget)) {
+            return false;
+        }
+        throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                "%s names another file now, and may have been a link to the unchanged %s or to its copy %s; import it without the unchanged file to replace that file's %d rows in table \"%s\", or use --changed-files=replace to keep them",
+                file.getPath(),
+                requireNonNull(knownFiles.get(version)).getPath(),
+                unlistedCopies.getFirst(),
+                version.rowCount(),
+                table.name());
     }
 
     private Stream<String> streamPaths(ImportLedger.Source source) {

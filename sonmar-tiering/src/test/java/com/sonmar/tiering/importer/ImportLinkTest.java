@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports through a symbolic link whose target changes. */
 class ImportLinkTest {
@@ -139,6 +141,64 @@ class ImportLinkTest {
         }
         assertThat(fixture.readRows(fixture.readHead(table), List.of(0, 1)))
                 .containsExactlyInAnyOrder(List.of(2L, 1L), List.of(2L, 2L));
+    }
+
+    /** The link may have named any path that had the content. Only the first one is certainly no copy. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSwitchedLinkReplacesNoListedFileThatHadAnotherPath(boolean isCopied, boolean hasThirdPath)
+            throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Importer importer = createImporter();
+        Path file = writeId("_staged.parquet", 1);
+        importer.importFiles(table.name(), List.of(file), ChangedFilePolicy.REFUSE);
+        for (String name : hasThirdPath ? List.of("_checked.parquet", "day1.parquet") : List.of("day1.parquet")) {
+            file = isCopied ? Files.copy(file, directory.resolve(name)) : Files.move(file, directory.resolve(name));
+            importer.importFiles(table.name(), List.of(file), ChangedFilePolicy.REFUSE);
+        }
+        switchLink("latest.parquet", file);
+        List<Path> paths = List.of(directory);
+        importer.importFiles(table.name(), paths, ChangedFilePolicy.REFUSE);
+
+        switchLink("latest.parquet", writeId("day2.parquet", 2));
+        if (hasThirdPath) {
+            assertThatThrownBy(() -> importer.importFiles(table.name(), paths, ChangedFilePolicy.REPLACE_ORIGINAL))
+                    .hasMessageContainingAll("latest.parquet", "day1.parquet", "_checked.parquet");
+        }
+        importer.importFiles(
+                table.name(), paths, hasThirdPath ? ChangedFilePolicy.REPLACE : ChangedFilePolicy.REPLACE_ORIGINAL);
+        assertThat(readRows(table)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+    }
+
+    @Test
+    void aRestoredFileReplacesTheLastVersionOfItsPath() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Importer importer = createImporter();
+        for (long id = 1; id <= 3; id++) {
+            importer.importFiles(table.name(), List.of(writeId("a.parquet", id)), ChangedFilePolicy.APPEND);
+        }
+        List<Path> paths = List.of(writeId("a.parquet", 1));
+
+        assertThatThrownBy(() -> importer.importFiles(table.name(), paths, ChangedFilePolicy.REFUSE))
+                .hasMessageContaining("has changed");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            importer.importFiles(table.name(), paths, ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+        }
+    }
+
+    @Test
+    void aLinkThatReturnsToAnUnchangedFileReplacesNothing() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        for (long day : List.of(1L, 2L, 1L)) {
+            Path link = switchLink("latest.parquet", writeId("day" + day + ".parquet", day));
+            createImporter()
+                    .importFiles(
+                            table.name(),
+                            List.of(link),
+                            day == 1 ? ChangedFilePolicy.REPLACE : ChangedFilePolicy.APPEND);
+        }
+        assertThat(readRows(table)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
     }
 
     private Path switchLink(String name, Path target) throws IOException {
