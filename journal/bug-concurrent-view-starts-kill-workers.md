@@ -17,5 +17,8 @@
   - A state counts as it grows, and triggers eviction. Eviction orders by size times idle time, so large views go before small ones.
   - An aggregation copies its states one batch at a time (`StateSlices`).
 - **Tried:** A limit on concurrent deltas alone still lost a worker. With the reservations but without `StateSlices`, the workers survived with up to 965 MiB in use after a full collection; with both, 762 MiB. Each is one run.
+- **Checked,** once each: With four workers and `--heap 8GiB`, a cold start of 1,500 ordinary panels on 300 connections gave 1,498 new views, and no scan after the first round.
+  With 40 to 50 large panels that return all groups, beside writes, no worker exited, but up to 1,024 MiB stayed in use after a full collection. A dump at 935 MiB had 741 MiB of objects, mostly states,
+  replies and scans' tables, which the budgets count. The difference is probably the unused part of G1's regions for large arrays.
 - **Cost:** The deltas of one start must together fit in 22.5% of `cache.heap-fraction`, which is 2.25 times the largest state. In a large serving group whose workers each have all groups, the largest view is therefore smaller.
 - **Test:** `ViewHeapTest`, `ViewMemoryTest`.
