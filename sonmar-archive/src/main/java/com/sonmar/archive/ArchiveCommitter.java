@@ -114,6 +114,10 @@ public final class ArchiveCommitter {
                 && !head.definition().columns().containsAll(base.definition().columns())) {
             return Optional.of("a column was changed or dropped");
         }
+        if (change instanceof SnapshotChange.Import
+                && !head.definition().name().equals(base.definition().name())) {
+            return Optional.of("the table was renamed");
+        }
         if (head.tieringPaused()
                 && !base.tieringPaused()
                 && (change instanceof SnapshotChange.Tiering || change instanceof SnapshotChange.Retention)) {

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,16 @@ final class BufferedRows {
     }
 
     /** Returns the definition of the first write. */
+    /** Throws 0A000 if {@code hasWrites} accepts the ID of a source table of {@code command}. */
+    static void checkSourcesUnwritten(WriteCommand command, LongPredicate hasWrites) {
+        for (TableDefinition source : command.listSourceTables()) {
+            if (hasWrites.test(source.id())) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "cannot read table \"%s\", which has uncommitted writes in this transaction", source.name());
+            }
+        }
+    }
+
     TableDefinition getTable() {
         return table;
     }

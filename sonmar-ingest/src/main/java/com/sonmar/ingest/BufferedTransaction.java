@@ -113,6 +113,9 @@ final class BufferedTransaction implements WriteTransaction {
         cut.setTransactionCut(transactionCut);
         cut.setTruncatedTableIds(truncatedTableIds);
         recordLayout(options);
+        if (options.idempotencyKey() != null) {
+            outcome.getNameGuard().recordIdempotentWrite(context.cuts().getCatalog(), command.table());
+        }
         dependsOnTransactionCut |=
                 transactionCut != null && !command.listSourceTables().isEmpty();
         int writeIndex = writes.size();
@@ -201,6 +204,11 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public void inheritRetriedWrites(WriteTransaction previous) {
         dependencies.inheritRetriedWrites(((BufferedTransaction) previous).dependencies);
+    }
+
+    @Override
+    public void allowRenames(Set<Long> tableIds) {
+        outcome.getNameGuard().exemptTables(tableIds);
     }
 
     @Override
@@ -447,7 +455,7 @@ final class BufferedTransaction implements WriteTransaction {
         if (isPreview) {
             return addOverlaidCommand(command, cut);
         }
-        checkReads(command);
+        BufferedRows.checkSourcesUnwritten(command, this::hasWrites);
         return addBoundCommand(StatementRows.bindNonce(command, UUID::randomUUID), cut);
     }
 
@@ -487,7 +495,7 @@ final class BufferedTransaction implements WriteTransaction {
                 return addOverlaidCommand(command, cut);
             }
         } else if (!(command instanceof WriteCommand.Load)) {
-            checkReads(command);
+            BufferedRows.checkSourcesUnwritten(command, this::hasWrites);
             if (StatementRows.createKeyedStatement(command, memory) != null && hasWrites(table.id())) {
                 // Its parts would depend on the buffered rows, which a retry need not reproduce.
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -587,14 +595,5 @@ final class BufferedTransaction implements WriteTransaction {
                     "relation \"%s\" was altered after this transaction wrote to it", table.name());
         }
         return rows;
-    }
-
-    private void checkReads(WriteCommand command) {
-        for (TableDefinition table : command.listSourceTables()) {
-            if (hasWrites(table.id())) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "cannot read table \"%s\", which has uncommitted writes in this transaction", table.name());
-            }
-        }
     }
 }

@@ -1,9 +1,12 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The rows of a write that go to one shard in one log entry. */
 sealed interface Part {
@@ -24,6 +27,17 @@ sealed interface Part {
 
     static long sumSizes(List<Part> parts) {
         return parts.stream().mapToLong(Part::getSizeInBytes).sum();
+    }
+
+    /** Returns whether a row of {@code parts} is not NULL in {@code column}. */
+    static boolean hasValue(List<Part> parts, Column column) {
+        return parts.stream().anyMatch(part -> {
+            Vector values = part.getChanges()
+                    .rows()
+                    .columns()
+                    .get(part.table().columns().indexOf(column));
+            return !IntStream.range(0, values.size()).allMatch(values::isNull);
+        });
     }
 
     /** A part that is encoded when it is sent, so that it can share an entry with others. */

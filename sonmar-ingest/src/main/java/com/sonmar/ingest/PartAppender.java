@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -101,6 +102,8 @@ final class PartAppender {
             context.checkNoValueLost(catalog, parts, outcome);
             catalogVersion = catalog.getVersion();
         } else {
+            // The rows may have been read after the DDL, in which case no leader refuses them.
+            outcome.getNameGuard().checkNames(context.cuts().getCatalog(), parts, outcome.isRetry());
             // The lock's barrier makes the leaders refuse version 0, and the refresh then waits for the lock.
             catalogVersion = readVersion.isWriteLocked() ? 0 : readVersion.cut().catalogVersion();
         }
@@ -135,7 +138,10 @@ final class PartAppender {
     /** Appends unconditional parts, each only after {@code checkCatalogVersion} has accepted the version that it is sent with. */
     static void appendChecked(
             WriteContext context, TableDefinition table, List<Append> appends, LongConsumer checkCatalogVersion) {
-        PartAppender appender = new PartAppender(context, table, appends, new WriteOutcome(), false, null);
+        WriteOutcome outcome = new WriteOutcome();
+        // A source refers to its table by ID, and must complete its batch.
+        outcome.getNameGuard().exemptTables(Set.of(table.id()));
+        PartAppender appender = new PartAppender(context, table, appends, outcome, false, null);
         appender.checkCatalogVersion = checkCatalogVersion;
         try {
             appender.sendAll(appends);

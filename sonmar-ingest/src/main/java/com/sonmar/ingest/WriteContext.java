@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the transactions of one gateway share. */
@@ -73,6 +71,7 @@ record WriteContext(
     /**
      * Throws if {@code parts}, which are of one write, have a value for a column that was copied and then dropped. The write
      * can count as earlier than any other DROP COLUMN. A retry must complete its write, so for it a query is no copy.
+     * It also applies {@link ReusedNameGuard}.
      */
     void checkNoValueLost(Catalog catalog, List<Part> parts, WriteOutcome outcome) {
         if (parts.isEmpty()) {
@@ -81,14 +80,11 @@ record WriteContext(
         TableDefinition table = parts.getFirst().table();
         for (Column column : new WriteLocks(lockWaiter.store())
                 .listCopiedColumns(table, catalog, lock -> outcome.isRetry() && lock.hasNoWrites())) {
-            for (Part part : parts) {
-                Vector values =
-                        part.getChanges().rows().columns().get(table.columns().indexOf(column));
-                if (!IntStream.range(0, values.size()).allMatch(values::isNull)) {
-                    throw outcome.createLostValueError(column.name(), table.name());
-                }
+            if (Part.hasValue(parts, column)) {
+                throw outcome.createLostValueError(column.name(), table.name());
             }
         }
+        outcome.getNameGuard().checkNames(catalog, parts, outcome.isRetry());
     }
 
     static void checkNotTruncated(Catalog catalog, TableDefinition table) {

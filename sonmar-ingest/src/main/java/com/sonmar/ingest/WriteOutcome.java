@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Tracks whether a transaction may have written anything, which decides the SQLSTATE of its errors. */
 public final class WriteOutcome {
     private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
+    private final ReusedNameGuard nameGuard = new ReusedNameGuard();
     private boolean possiblyWritten;
     private boolean isRetry;
 
@@ -24,6 +25,10 @@ public final class WriteOutcome {
                         "the write may be applied in whole or in part: " + error.getMessage() + " (SQLSTATE "
                                 + error.getState().getCode() + ")",
                         error);
+    }
+
+    ReusedNameGuard getNameGuard() {
+        return nameGuard;
     }
 
     void addAppendedRows(long tableId, long rowCount) {

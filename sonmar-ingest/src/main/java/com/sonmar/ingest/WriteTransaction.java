@@ -53,6 +53,9 @@ public interface WriteTransaction extends AutoCloseable {
     /** Treats the retried writes of {@code previous}, a closed write group of the same message, as preceding. Call it before any write. */
     void inheritRetriedWrites(WriteTransaction previous);
 
+    /** Declares the tables whose names or column names the transaction's own DDL changes. For others a reused name fails the commit with SQLSTATE 40001. */
+    void allowRenames(Set<Long> tableIds);
+
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();
 

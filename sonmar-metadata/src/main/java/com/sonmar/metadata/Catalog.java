@@ -6,6 +6,8 @@ import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
 import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -186,6 +188,20 @@ public final class Catalog {
 
     public List<IdleGroup> getIdleGroups() {
         return findIdleGroups(objectsById);
+    }
+
+    /** Returns whether {@code table}, an earlier definition, was renamed, and another relation has its former name. */
+    public boolean isNameReused(TableDefinition table) {
+        return findTable(table.id())
+                .filter(entry -> !entry.definition().name().equals(table.name()) && hasRelation(table.name()))
+                .isPresent();
+    }
+
+    /** Returns the columns of {@code table}, an earlier definition, whose names now denote other columns. */
+    public List<Column> listReplacedColumns(TableDefinition table) {
+        return findTable(table.id())
+                .map(entry -> table.listReplacedColumns(entry.definition()))
+                .orElse(List.of());
     }
 
     public boolean hasRelation(String name) {

@@ -130,7 +130,7 @@ public sealed interface CatalogObject {
     }
 
     /**
-     * Delays the writes to a table while a commit checks that it may drop or truncate it.
+     * Delays the writes to a table while a commit checks that it may drop, truncate or replace it.
      *
      * @param hasNoWrites whether the holder's transaction has no write, and thus has stored no copy of the table
      */

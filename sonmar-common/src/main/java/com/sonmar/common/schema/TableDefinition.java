@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,17 @@ public record TableDefinition(
             }
         }
         return true;
+    }
+
+    /** Returns the columns whose names denote other columns in {@code other}, which is another version of this table. */
+    public List<Column> listReplacedColumns(TableDefinition other) {
+        if (columns.equals(other.columns)) {
+            return List.of();
+        }
+        Map<String, Integer> idsByName = other.columns.stream().collect(Collectors.toMap(Column::name, Column::id));
+        return columns.stream()
+                .filter(column -> idsByName.getOrDefault(column.name(), column.id()) != column.id())
+                .toList();
     }
 
     public TableDefinition withIdentity(long newId, String newName) {

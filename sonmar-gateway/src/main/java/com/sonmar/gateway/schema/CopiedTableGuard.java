@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a commit from dropping or truncating rows, or dropping values of a column, that arrived after its transaction had read the table. It locks the table against
+ * Keeps a commit from dropping, truncating or replacing rows, or values of a column, that arrived after its transaction had read the table. It locks the table against
  * writes, and then checks that the log has only the transaction's own since that read. The change of the catalog that removes the rows also removes the lock.
  */
 public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient log, Archive archive) {
@@ -42,7 +42,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
     /** The locks of one commit. Closing it removes those that its changes of the catalog have not. */
     public final class HeldLocks implements AutoCloseable {
         private final List<WriteLock> locks = new ArrayList<>();
-        private final Map<Long, Long> contentIdsByTableId = new HashMap<>();
+        private final Map<Long, TableEntry> checkedTablesById = new HashMap<>();
         private final boolean hasNoWrites;
 
         /** See {@link WriteLock#hasNoWrites}. */
@@ -50,12 +50,17 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
             this.hasNoWrites = hasNoWrites;
         }
 
+        public boolean hasLock(long tableId) {
+            return locks.stream().anyMatch(lock -> lock.tableId() == tableId);
+        }
+
         /** Returns the edits that remove the locks of the tables that {@code isReleased} accepts. Throws 40001 if a table may have changed since it was checked. */
         List<CatalogEdit> createRemovals(Catalog latest, LongPredicate isReleased) {
             for (WriteLock lock : locks) {
                 TableEntry table = latest.getTable(lock.tableId());
                 if (!latest.getWriteLocks().contains(lock)
-                        || !Long.valueOf(readContentId(table)).equals(contentIdsByTableId.get(lock.tableId()))) {
+                        || !(checkedTablesById.get(lock.tableId()) instanceof TableEntry checked)
+                        || hasImportSince(checked, table)) {
                     throw createConflictError(table);
                 }
             }
@@ -143,18 +148,18 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                     boolean isUnread = untruncated.isPresent()
                             ? read.isUncopied()
                             : !read.isRetried() && (read.isUncopied() || readTable.isPresent());
-                    long contentId = readContentId(
-                            untruncated.orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false)));
+                    TableEntry earlier =
+                            untruncated.orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false));
                     List<Long> startPositions =
                             checkedPositions.isEmpty() ? read.cut().positions() : checkedPositions;
                     long ownRowCount = ownRowCounts.applyAsLong(tableId)
                             + (checkedPositions.isEmpty() && untruncated.isPresent() ? read.rowCountOffset() : 0);
                     if (isUnread
-                            || contentId != readContentId(table)
+                            || hasImportSince(earlier, table)
                             || hasOtherRows(table.definition(), startPositions, endPositions, ownRowCount)) {
                         throw read.isRetried() ? createRetryError(table) : createConflictError(table);
                     }
-                    held.contentIdsByTableId.put(tableId, contentId);
+                    held.checkedTablesById.put(tableId, table);
                 } catch (SonmarException e) {
                     if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                         throw e;
@@ -163,7 +168,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                         throw createRetryError(table);
                     }
                     throw SqlState.SERIALIZATION_FAILURE.toException(
-                            "cannot drop or truncate table \"%s\", or drop its column: this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
+                            "cannot drop, truncate or replace table \"%s\" or its column: this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
                             table.definition().name());
                 }
             });
@@ -171,7 +176,14 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
         }
     }
 
-    /** An import changes a table without a log entry. */
+    /** An import changes a table without a log entry. So does retention, but it only removes rows, and keeps the ledger's sources. */
+    private boolean hasImportSince(TableEntry earlier, TableEntry table) {
+        return readContentId(earlier) != readContentId(table)
+                && !archive.loadLedger(earlier)
+                        .sources()
+                        .equals(archive.loadLedger(table).sources());
+    }
+
     private long readContentId(TableEntry table) {
         return archive.loadSnapshot(table).getContentVersion().id();
     }
@@ -212,7 +224,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
 
     private static SonmarException createConflictError(TableEntry table) {
         return SqlState.SERIALIZATION_FAILURE.toException(
-                "cannot drop or truncate table \"%s\", or drop its column: another session has changed its rows since this transaction read it",
+                "cannot drop, truncate or replace table \"%s\" or its column: another session has changed its rows since this transaction read it",
                 table.definition().name());
     }
 }

@@ -81,14 +81,15 @@ public final class PendingSchemaChanges {
             List<TableDefinition> changedTables,
             Set<Long> newLayoutTableIds,
             Set<Long> emptiedTableIds,
-            SetMultimap<Long, Integer> droppedColumnIds) {
+            SetMultimap<Long, Integer> droppedColumnIds,
+            NameChanges names) {
         /** Returns this step after the transaction's earlier steps have resulted in {@code catalog}. */
         Step withCommittedTables(Catalog catalog) {
             List<TableDefinition> tables = changedTables.stream()
                     .flatMap(table -> catalog.findTable(table.id()).stream())
                     .map(TableEntry::definition)
                     .toList();
-            return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds, droppedColumnIds);
+            return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds, droppedColumnIds, names);
         }
     }
 
@@ -133,6 +134,26 @@ public final class PendingSchemaChanges {
     public boolean dropsColumn(int stepCount, long tableId, Set<Integer> columnIds) {
         return steps.subList(0, stepCount).stream()
                 .anyMatch(step -> !Collections.disjoint(step.droppedColumnIds().get(tableId), columnIds));
+    }
+
+    /** Returns whether one of the first {@code stepCount} steps gives the name of the table, or of one of its {@code columnIds}, to another one. */
+    public boolean replacesName(int stepCount, long tableId, Set<Integer> columnIds) {
+        return steps.subList(0, stepCount).stream()
+                .anyMatch(step -> step.names().replacesName(tableId, columnIds));
+    }
+
+    /** Returns whether a step from {@code startIndex} on renames one of {@code tableIds}, or makes an existing name read it. */
+    public boolean publishesAnyTable(int startIndex, Set<Long> tableIds) {
+        return steps.stream()
+                .skip(startIndex)
+                .anyMatch(step -> !Collections.disjoint(step.names().publishedIds(), tableIds));
+    }
+
+    /** Returns the tables whose name a step changes, or from which it removes a column's name. */
+    public Set<Long> listRenamedTableIds() {
+        return steps.stream()
+                .flatMap(step -> step.names().renamedTableIds().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the tables that a step drops or truncates. */
@@ -246,7 +267,9 @@ public final class PendingSchemaChanges {
                     .forEach(column -> droppedColumnIds.remove(tableId, column.id()));
         }
         if (!draft.getEdits().isEmpty()) {
-            steps.add(new Step(command, null, changedTables, newLayoutTableIds, emptiedTableIds, droppedColumnIds));
+            NameChanges names = NameChanges.ofEdits(draft.getEdits(), cut.getCatalog(), previous, draft.getCatalog());
+            steps.add(new Step(
+                    command, null, changedTables, newLayoutTableIds, emptiedTableIds, droppedColumnIds, names));
         }
         return draft.getCatalog();
     }
@@ -257,22 +280,23 @@ public final class PendingSchemaChanges {
      */
     public TableDefinition stageTable(TableDefinition table, PinnedCut cut) {
         String stagingName = StagingNames.createName(cut.getCut().timestampMicros());
-        steps.add(new Step(
-                new SchemaCommand.Alter(
-                        SchemaCommand.RelationKind.TABLE,
-                        stagingName,
-                        false,
-                        List.of(new SchemaCommand.RenameRelation(table.name()))),
-                stagingName,
-                List.of(),
-                Set.of(),
-                Set.of(),
-                ImmutableSetMultimap.of()));
+        steps.add(createStagingStep(stagingName, table.name(), NameChanges.createEmpty()));
         Catalog catalog = store.createTable(
                 table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());
         dropStagingTables(name -> StagingNames.isAbandoned(name, cut.getCut().timestampMicros()), catalog);
-        return table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
+        TableDefinition staged =
+                table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
+        steps.set(
+                steps.size() - 1,
+                createStagingStep(stagingName, table.name(), NameChanges.ofNewTable(staged, cut.getCatalog())));
+        return staged;
+    }
+
+    private static Step createStagingStep(String stagingName, String name, NameChanges names) {
+        SchemaCommand rename = new SchemaCommand.Alter(
+                SchemaCommand.RelationKind.TABLE, stagingName, false, List.of(new SchemaCommand.RenameRelation(name)));
+        return new Step(rename, stagingName, List.of(), Set.of(), Set.of(), ImmutableSetMultimap.of(), names);
     }
 
     /** Throws the error that a commit of all steps would give now, for a transaction that has writes, or destroys what it has read. */

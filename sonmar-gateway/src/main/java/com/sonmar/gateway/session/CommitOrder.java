@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
- * that the transaction has read follows all earlier writes. A write follows the steps that gave its table its layout. Within those
+ * that the transaction has read follows all earlier writes, and one that swaps a table in follows its load. A write follows the steps that gave its table its layout. Within those
  * rules the DDL is one change of the catalog, before all writes but those to new tables, which thus appear whole.
  */
 final class CommitOrder {
@@ -28,8 +28,8 @@ final class CommitOrder {
     /** The tables of the writes that depend on their target's rows. */
     private final Set<Long> readTargetIds = new HashSet<>();
 
-    /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. */
-    private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds) {}
+    /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. Either all or none of their tables were new. */
+    private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds, boolean hasNewTables) {}
 
     CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard, TableReads reads) {
         this.guard = guard;
@@ -57,8 +57,11 @@ final class CommitOrder {
             readTargetIds.add(tableId);
         }
         int stepCount = schemaChanges.getStepCount();
-        if (segments.isEmpty() || segments.getLast().stepCount() != stepCount) {
-            segments.add(new Segment(stepCount, writes.createSavepoint(), new HashSet<>()));
+        boolean isNewTable = stepCount > 0 && schemaChanges.areStagingTables(Set.of(tableId));
+        if (segments.isEmpty()
+                || segments.getLast().stepCount() != stepCount
+                || segments.getLast().hasNewTables() != isNewTable) {
+            segments.add(new Segment(stepCount, writes.createSavepoint(), new HashSet<>(), isNewTable));
         }
         segments.getLast().writtenTableIds().add(tableId);
     }
@@ -75,7 +78,7 @@ final class CommitOrder {
     void commitSchemaChanges() {
         int stepCount = schemaChanges.getStepCount();
         // Steps are replayed by name, so they must still find the tables that are checked.
-        boolean needsSameTables = !reads.findReads(this::losesRows).isEmpty();
+        boolean needsSameTables = !reads.findReads(this::isGuarded).isEmpty();
         if (needsSameTables) {
             schemaChanges.checkChanges();
         }
@@ -88,8 +91,9 @@ final class CommitOrder {
     /** Checks the DDL before anything is committed, and returns the result of {@link WriteTransaction#skipAppliedWrites}. */
     Set<Integer> prepareCommit(WriteTransaction writes) {
         schemaChanges.checkChanges();
+        writes.allowRenames(schemaChanges.listRenamedTableIds());
         Set<Integer> skippedSavepoints = writes.skipAppliedWrites(this::losesRows);
-        guard.checkUnchangedTables(reads.findReads(this::losesRows), countOwnRows(writes));
+        guard.checkUnchangedTables(reads.findReads(this::isGuarded), countOwnRows(writes));
         return skippedSavepoints;
     }
 
@@ -123,7 +127,11 @@ final class CommitOrder {
                 }
                 writes.commitUpTo(getWriteMarker(visibleStart, endMarker), hasReportedCounts);
                 if (committedStepCount == 0) {
-                    guard.lockUnchangedTables(reads.findReads(this::isEmptied), ownRowCounts, locks);
+                    guard.lockUnchangedTables(
+                            reads.findReads(tableId -> isEmptied(tableId)
+                                    || (isReplaced(totalStepCount, tableId) && !writes.hasWrites(tableId))),
+                            ownRowCounts,
+                            locks);
                 }
                 writes.commitUpTo(getWriteMarker(end, endMarker), hasReportedCounts);
                 hasVisibleChange |= visibleStart < end;
@@ -149,11 +157,13 @@ final class CommitOrder {
         return segmentIndex < segments.size() ? segments.get(segmentIndex).writeMarker() : endMarker;
     }
 
-    /** A table that loses a column is locked only here, since the transaction's own writes to it must precede the lock. */
+    /** Locks the other tables that lose a column or a name. The transaction's own writes to them must precede the lock. */
     private void commitSteps(
             int stepCount, boolean needsSameTables, LongUnaryOperator ownRowCounts, CopiedTableGuard.HeldLocks locks) {
         guard.lockUnchangedTables(
-                reads.findReads(tableId -> dropsUsedColumn(stepCount, tableId) && !isEmptied(tableId)),
+                reads.findReads(tableId -> (dropsUsedColumn(stepCount, tableId) || isReplaced(stepCount, tableId))
+                        && !isEmptied(tableId)
+                        && !locks.hasLock(tableId)),
                 ownRowCounts,
                 locks);
         reads.removeTables(tableId -> schemaChanges.emptiesTable(stepCount, tableId));
@@ -169,6 +179,15 @@ final class CommitOrder {
         return isEmptied(tableId) || dropsUsedColumn(schemaChanges.getStepCount(), tableId);
     }
 
+    /** Returns whether a concurrent write would be missing from what the transaction has read and then removes or replaces. */
+    private boolean isGuarded(long tableId) {
+        return losesRows(tableId) || isReplaced(schemaChanges.getStepCount(), tableId);
+    }
+
+    private boolean isReplaced(int stepCount, long tableId) {
+        return schemaChanges.replacesName(stepCount, tableId, reads.getUsedColumnIds(tableId));
+    }
+
     private boolean isEmptied(long tableId) {
         return schemaChanges.emptiesTable(schemaChanges.getStepCount(), tableId);
     }
@@ -177,12 +196,22 @@ final class CommitOrder {
         return schemaChanges.dropsColumn(stepCount, tableId, reads.getUsedColumnIds(tableId));
     }
 
-    /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read. */
+    /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read, or publishes a table that they load. */
     private int findRequiredEnd(int committedStepCount, Set<Long> readTableIds) {
         int lastStepIndex = committedStepCount + schemaChanges.findLastLayoutChange(readTableIds);
-        return (int) segments.stream()
-                .filter(segment -> lastStepIndex >= committedStepCount && segment.stepCount() <= lastStepIndex)
-                .count();
+        int end = segments.size();
+        while (end > 0
+                && (lastStepIndex < committedStepCount || segments.get(end - 1).stepCount() > lastStepIndex)
+                && !isPublished(segments.get(end - 1), committedStepCount)) {
+            end--;
+        }
+        return end;
+    }
+
+    /** A new table appears with its rows, also with those that were written after it got its name. */
+    private boolean isPublished(Segment segment, int committedStepCount) {
+        int startIndex = isStaged(segment) ? 0 : Math.max(0, segment.stepCount() - committedStepCount);
+        return schemaChanges.publishesAnyTable(startIndex, segment.writtenTableIds());
     }
 
     private boolean needsSteps(Segment segment, int committedStepCount) {

@@ -277,10 +277,12 @@ final class Transaction {
 
     /** Validates and buffers a write, and returns its tag with the provisional row count. */
     String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
+        hasRunQuery = true;
         return runKeepingReload(() -> bufferWrite(tagPrefix, command, options));
     }
 
     void addSchemaCommand(SchemaCommand command, Consumer<String> notices) {
+        hasRunQuery |= isInBlock();
         Catalog previous = schemaChanges.getCatalog(cuts.getSharedCut());
         reads.recordSchemaChange(
                 previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));

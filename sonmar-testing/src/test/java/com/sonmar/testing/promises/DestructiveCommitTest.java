@@ -237,6 +237,31 @@ class DestructiveCommitTest extends TwoSessionFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {".parquet", ".metadata.json"})
+    void importFailsAfterItsTableWasReplaced(String suffix, @TempDir Path directory) throws SQLException {
+        executeAtNextUpload(SWAP, suffix);
+        assertThatThrownBy(() -> importRow(directory, "source", 1, 10))
+                .hasMessageContaining("replaced during the import");
+        assertRows("target", "");
+    }
+
+    @Test
+    void importFailsAfterAColumnWasReplaced(@TempDir Path directory) throws SQLException {
+        executeAtNextUpload("ALTER TABLE source RENAME n TO m; ALTER TABLE source ADD n bigint", ".parquet");
+        assertThatThrownBy(() -> importRow(directory, "source", 1, 10))
+                .hasMessageContaining("replaced during the import");
+        assertRows("source", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", ".metadata.json"})
+    void importSucceedsAfterAPlainRename(String suffix, @TempDir Path directory) throws SQLException, IOException {
+        executeAtNextUpload("ALTER TABLE source RENAME TO first_copy", suffix);
+        importRow(directory, "source", 1, 10);
+        assertRows("first_copy", "1:10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", ".metadata.json"})
     void importSucceedsAfterAPlainDropColumn(String suffix, @TempDir Path directory) throws SQLException, IOException {
         executeAtNextUpload("ALTER TABLE source DROP n", suffix);
         importRow(directory, "source", 1, 10);

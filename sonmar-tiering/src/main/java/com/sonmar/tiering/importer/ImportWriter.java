@@ -158,12 +158,13 @@ final class ImportWriter {
     private Catalog commitChange(
             Set<ImportLedger.Source> replacedSources, ImportLedger.Copies copies, WriterPool pool) {
         for (int attempt = 1; ; attempt++) {
-            List<Column> headColumns = List.of();
+            TableDefinition headDefinition = table;
             try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                 Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
                 TableEntry head = catalog.getTable(table.id());
-                headColumns = head.definition().columns();
+                headDefinition = head.definition();
                 checkNoColumnCopied(catalog);
+                checkNoNameReused(catalog);
                 if (head.definition().truncateVersion() != plannedTruncateVersion) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                             "table \"%s\" was truncated during the import; run the import again", table.name());
@@ -179,7 +180,7 @@ final class ImportWriter {
                         : committer.commitChange(head, change);
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SERIALIZATION_FAILURE
-                        || (replacedSources.isEmpty() && readLatestColumns().equals(headColumns))
+                        || (replacedSources.isEmpty() && readLatestDefinition().equals(headDefinition))
                         || attempt == MAX_COMMIT_ATTEMPT_COUNT) {
                     throw e;
                 }
@@ -187,12 +188,17 @@ final class ImportWriter {
         }
     }
 
-    private List<Column> readLatestColumns() {
-        return metadata.getCatalogStore()
-                .readLatest()
-                .getTable(table.id())
-                .definition()
-                .columns();
+    private TableDefinition readLatestDefinition() {
+        return metadata.getCatalogStore().readLatest().getTable(table.id()).definition();
+    }
+
+    /** The session that has reused a name may have copied the former table or column. */
+    private void checkNoNameReused(Catalog catalog) {
+        if (catalog.isNameReused(table) || !catalog.listReplacedColumns(table).isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "table \"%s\" or one of its columns was replaced during the import; run the import again",
+                    table.name());
+        }
     }
 
     private void checkNoColumnCopied(Catalog catalog) {
