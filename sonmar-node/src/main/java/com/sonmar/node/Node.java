@@ -79,6 +79,10 @@ public final class Node implements AutoCloseable {
         NodeAddress rpcAddress = transport.listen(new NodeAddress(host, settings.get(NodeSettings.RPC_PORT)));
         NodeHttpServer http = new NodeHttpServer(new NodeAddress(host, settings.get(NodeSettings.HTTP_PORT)), settings);
         resources.register(http::close);
+        // Alerts need these metrics also while the start waits, which has no timeout.
+        Gauge.builder("sonmar.node.ready", () -> http.getHealth() == Health.READY ? 1 : 0)
+                .register(http.getMeterRegistry());
+        new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
         Member self = new Member(
                 settings.get(NodeSettings.NAME),
                 settings.get(NodeSettings.ROLE),
@@ -125,8 +129,6 @@ public final class Node implements AutoCloseable {
         }
         health = createHealthCheck(isAvailable, drainHandler, service);
         http.finishStart(health);
-        Gauge.builder("sonmar.node.ready", () -> isReady() ? 1 : 0).register(http.getMeterRegistry());
-        new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
         NodeReport.registerHandlers(transport, this::isReady, http.getMeterRegistry());
         LOG.info("{} has started", self.name());
     }

@@ -88,6 +88,10 @@ public final class NodeHttpServer implements AutoCloseable {
         return meterRegistry;
     }
 
+    Health getHealth() {
+        return healthCheck.get();
+    }
+
     void finishStart(Supplier<Health> healthCheck) {
         roleHandler.compareAndSet(
                 STARTING_HANDLER, exchange -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "not found\n"));
@@ -147,7 +151,7 @@ public final class NodeHttpServer implements AutoCloseable {
     }
 
     private void sendHealth(HttpExchange exchange) throws IOException {
-        Health health = healthCheck.get();
+        Health health = getHealth();
         sendText(
                 exchange,
                 health == Health.READY ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
