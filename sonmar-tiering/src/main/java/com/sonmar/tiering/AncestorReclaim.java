@@ -57,7 +57,8 @@ public final class AncestorReclaim {
             markers.writeSuccessor(ancestor.logId(), cluster.logId());
         }
         // Expiry sweeps the inherited objects of every table that it still knows after the markers were written.
-        Set<Long> tableIds = backups.readBackedUpHistory(metadata).stream()
+        // It forgets a table only after a backup without that table.
+        Set<Long> tableIds = metadata.getCatalogStore().readHistory().stream()
                 .map(TableHistory::tableId)
                 .collect(Collectors.toSet());
         cluster.ancestors().forEach(ancestor -> deleteUnusedObjects(ancestor.objectPrefix(), tableIds));

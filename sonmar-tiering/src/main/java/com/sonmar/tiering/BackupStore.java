@@ -3,22 +3,31 @@ package com.sonmar.tiering;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Each log's newest catalog backup, in the object store. Expiry deletes nothing that the newest backup refers to,
  * because it first stores one at or above the horizon. Methods block and are thread-safe.
+ *
+ * <p>A drop, truncation, rename or other change of a table or view may rely on rows that were copied just before it. So a backup
+ * with such a change replaces the previous one only after the store has the log up to it.
  */
 public final class BackupStore {
     private final ObjectStore store;
     private final Runnable backUpRegisters;
+    private final Consumer<Catalog> backUpLog;
 
     /** A version that this process has seen stored. */
     private final AtomicLong storedVersion = new AtomicLong();
@@ -27,11 +36,15 @@ public final class BackupStore {
     private final Map<BackupName, String> logIdsByName = new ConcurrentHashMap<>();
 
     public BackupStore(ObjectStore store) {
-        this(store, () -> {});
+        this(store, () -> {}, _ -> {});
     }
 
-    /** @param backUpRegisters runs between reading a catalog and storing it */
-    BackupStore(ObjectStore store, Runnable backUpRegisters) {
+    /**
+     * @param backUpRegisters runs between reading a catalog and storing it
+     * @param backUpLog runs in its place if the catalog changes a table or view, and stores the registers and the preceding entries
+     */
+    BackupStore(ObjectStore store, Runnable backUpRegisters, Consumer<Catalog> backUpLog) {
+        this.backUpLog = backUpLog;
         this.backUpRegisters = backUpRegisters;
         this.store = store;
     }
@@ -58,9 +71,40 @@ public final class BackupStore {
         storedVersion.accumulateAndGet(version, Math::max);
         if (version < minVersion) {
             CatalogBackup backup = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
-            backUpRegisters.run();
+            Catalog catalog = backup.buildCatalog(backup.getVersion());
+            if (changesStoredRelations(catalog, backup.cluster())) {
+                backUpLog.accept(catalog);
+            } else {
+                backUpRegisters.run();
+            }
             writeBackup(backup);
         }
+    }
+
+    /** Returns whether {@code catalog} may lack or redefine a table or view of the newest backup. */
+    private boolean changesStoredRelations(Catalog catalog, ClusterInfo cluster) {
+        try {
+            return listBackups(cluster).stream()
+                    .max(Comparator.comparingLong(BackupName::version))
+                    .map(name -> name.readBackup(store).buildCatalog(name.version()))
+                    .filter(stored -> !hasSameRelations(stored, catalog))
+                    .isPresent();
+        } catch (SonmarException e) {
+            if (!ObjectStore.isDamage(e)) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
+    private static boolean hasSameRelations(Catalog stored, Catalog catalog) {
+        return stored.getTables().stream()
+                        .map(TableEntry::definition)
+                        .allMatch(table -> catalog.findTable(table.id())
+                                .map(TableEntry::definition)
+                                .equals(Optional.of(table)))
+                && stored.getViews().stream()
+                        .allMatch(view -> catalog.findView(view.id()).equals(Optional.of(view)));
     }
 
     /** Stores {@code backup}, and then deletes the older ones of its log. */

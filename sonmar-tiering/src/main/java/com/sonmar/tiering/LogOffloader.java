@@ -10,12 +10,16 @@ import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
+import com.sonmar.logoffload.SegmentRetention;
+import com.sonmar.metadata.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,8 @@ final class LogOffloader {
 
     /** The committed ends at the previous successful run; empty before it. */
     private List<Long> previousEnds = List.of();
+
+    private record Segment(SegmentRange range, List<DataEntry> entries) {}
 
     LogOffloader(TieringContext context, LogClient walClient, Runnable backUpRegisters, IntPredicate isAssignedShard) {
         this.backUpRegisters = backUpRegisters;
@@ -80,6 +86,55 @@ final class LogOffloader {
         context.storeVerifier().writeHeartbeat();
     }
 
+    /**
+     * Stores the registers, and the untiered entries that were committed before {@code catalog} was read, for the backup of
+     * {@code catalog} and later ones. It trims nothing.
+     */
+    synchronized void copyEntriesOfBackup(Catalog catalog) {
+        List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
+        backUpRegisters.run();
+        List<List<Long>> coverages = catalog.getTables().stream()
+                .map(table -> LogRetention.loadPositions(table, context.archive()))
+                .toList();
+        runForShards(IntStream.range(0, ends.size()).toArray(), shard -> {
+            long start = coverages.stream()
+                    .mapToLong(coverage -> coverage.get(shard))
+                    .reduce(ends.get(shard), Math::min);
+            copyRangeOfBackup(new SegmentRange(shard, start, ends.get(shard)), catalog.getVersion());
+        });
+    }
+
+    /**
+     * Stops at an entry of a catalog version above {@code version}, which the backup would misread. It was appended after the
+     * catalog was read, and so was the rest of the shard.
+     */
+    private void copyRangeOfBackup(SegmentRange range, long version) {
+        int shard = range.shard();
+        OffloadStore store = context.offloadStore().forBackup(version);
+        long trimPosition = Futures.getResult(walClient.readTrimPosition(shard));
+        try {
+            for (long position = store.findFirstGap(shard, Math.max(range.start(), trimPosition));
+                    position < range.end(); ) {
+                // The copy of a register has the maximum version.
+                Segment segment = readSegment(
+                        new SegmentRange(shard, position, range.end()),
+                        SEGMENT_BYTES,
+                        entry -> entry.catalogVersion() > version && entry.catalogVersion() != Long.MAX_VALUE);
+                if (segment.range().end() == position) {
+                    return;
+                }
+                // A cut of an earlier version may still be saved, and needs the entries of other tables.
+                position = writeSegment(store, segment, SegmentRetention.ALL);
+            }
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            // Another job has trimmed the entries, so they are stored or unneeded.
+            copyRangeOfBackup(range, version);
+        }
+    }
+
     /** Runs one at a time, which bounds the memory of the segments. */
     private synchronized void processShards(int[] shards, ObjIntConsumer<LogRetention> action) {
         context.storeVerifier().verifyStore();
@@ -89,8 +144,12 @@ final class LogOffloader {
         // A restore must know the tables, schemas and registers of all offloaded entries.
         context.backUpLatestCatalog();
         backUpRegisters.run();
+        runForShards(shards, shard -> action.accept(retention, shard));
+    }
+
+    private static void runForShards(int[] shards, IntConsumer action) {
         try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
-            Arrays.stream(shards).forEach(shard -> tasks.submit(() -> action.accept(retention, shard)));
+            Arrays.stream(shards).forEach(shard -> tasks.submit(() -> action.accept(shard)));
             tasks.awaitCompletion();
         }
     }
@@ -177,22 +236,35 @@ final class LogOffloader {
 
     /** Stores a prefix of {@code maxRange} with about {@code maxBytes} at most, and returns its end. */
     private long writeSegment(SegmentRange maxRange, long maxBytes, LogRetention retention) {
+        return writeSegment(context.offloadStore(), readSegment(maxRange, maxBytes, _ -> false), retention);
+    }
+
+    private long writeSegment(OffloadStore store, Segment segment, SegmentRetention retention) {
+        store.writeSegment(segment.range(), segment.entries(), retention);
+        context.meterRegistry().counter("sonmar.log.offloaded.bytes").increment((double) segment.entries().stream()
+                .mapToLong(OffloadStore::getSizeInBytes)
+                .sum());
+        return segment.range().end();
+    }
+
+    /** Reads a prefix of {@code maxRange} with about {@code maxBytes} at most, which ends before the first entry that {@code isExcluded} accepts. */
+    private Segment readSegment(SegmentRange maxRange, long maxBytes, Predicate<DataEntry> isExcluded) {
         List<DataEntry> entries = new ArrayList<>();
         long byteCount = 0;
         long position = maxRange.start();
-        while (position < maxRange.end() && byteCount < maxBytes) {
+        long end = maxRange.end();
+        while (position < end && byteCount < maxBytes) {
             ReadResult result = readEntries(maxRange.shard(), position);
             for (DataEntry entry : result.entries()) {
-                if (entry.position() < maxRange.end()) {
+                if (isExcluded.test(entry)) {
+                    end = Math.min(end, entry.position());
+                } else if (entry.position() < end) {
                     entries.add(entry);
                     byteCount += OffloadStore.getSizeInBytes(entry);
                 }
             }
-            position = Math.min(maxRange.end(), result.nextPosition());
+            position = Math.min(end, result.nextPosition());
         }
-        context.offloadStore()
-                .writeSegment(new SegmentRange(maxRange.shard(), maxRange.start(), position), entries, retention);
-        context.meterRegistry().counter("sonmar.log.offloaded.bytes").increment((double) byteCount);
-        return position;
+        return new Segment(new SegmentRange(maxRange.shard(), maxRange.start(), position), entries);
     }
 }

@@ -96,7 +96,7 @@ final class LogRetention implements SegmentRetention {
     }
 
     /** A damaged offsets file must not stop the other tables' retention, so its table keeps all that it has. */
-    private static List<Long> loadPositions(TableEntry entry, Archive archive) {
+    static List<Long> loadPositions(TableEntry entry, Archive archive) {
         try {
             return archive.loadCoverage(entry).positions();
         } catch (SonmarException e) {

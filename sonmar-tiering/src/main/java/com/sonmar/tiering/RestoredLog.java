@@ -40,7 +40,7 @@ final class RestoredLog {
 
     RestoredLog(ObjectStore store, ClusterInfo cluster, Catalog catalog, LogDisks disks) {
         archive = new Archive(store);
-        offloadStore = new OffloadStore(store, cluster);
+        offloadStore = new OffloadStore(store, cluster).forBackup(catalog.getVersion());
         for (int shard = 0; shard < cluster.shardCount(); shard++) {
             segments.add(offloadStore.listRanges(shard));
             shards.add(recoverShard(shard, catalog, disks));

@@ -62,6 +62,7 @@ public final class TieringNode implements RoleService {
     private final Member self;
     private final TieringContext context;
     private final SharedRound sharedRound;
+    private final LogOffloader offloader;
     private final LogClient walClient;
     private final Runnable closeLog;
     private final Map<Long, TableTask> tasks = new ConcurrentHashMap<>();
@@ -80,7 +81,7 @@ public final class TieringNode implements RoleService {
                 SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
         OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
         Archive archive = new Archive(store);
-        BackupStore backups = new BackupStore(store, this::backUpRegisters);
+        BackupStore backups = new BackupStore(store, this::backUpRegisters, this::backUpLog);
         context = new TieringContext(
                 settings,
                 node.metadata(),
@@ -101,6 +102,8 @@ public final class TieringNode implements RoleService {
                 new Semaphore(MAX_FIRST_ROUND_COUNT, true),
                 node.meterRegistry());
         sharedRound = new SharedRound(context, node.rpcClient(), self);
+        // Table IDs are positive, so the shards are assigned under negative ones.
+        offloader = new LogOffloader(context, log, this::backUpRegisters, shard -> isAssignedHere(-1L - shard));
     }
 
     public static TieringNode start(NodeContext node) {
@@ -195,13 +198,10 @@ public final class TieringNode implements RoleService {
                 context.idleTables().advanceIdleTables(context.metadata().getCatalogStore());
             }
         }));
-        // Table IDs are positive, so the shards are assigned under negative ones.
-        LogOffloader offloader =
-                new LogOffloader(context, walClient, this::backUpRegisters, shard -> isAssignedHere(-1L - shard));
         node.rpcServer()
                 .register(
                         MaintenanceRequest.BACKUP_METHOD,
-                        _ -> CompletableFuture.supplyAsync(() -> backUpCluster(offloader), executor));
+                        _ -> CompletableFuture.supplyAsync(this::backUpCluster, executor));
         executor.execute(new PeriodicJob(
                 "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), offloader::offloadOldEntries));
         return this;
@@ -212,7 +212,11 @@ public final class TieringNode implements RoleService {
                 .backUpRegisters(context.metadata().getRegisterStore(), walClient);
     }
 
-    private boolean backUpCluster(LogOffloader offloader) {
+    private void backUpLog(Catalog catalog) {
+        offloader.copyEntriesOfBackup(catalog);
+    }
+
+    private boolean backUpCluster() {
         try {
             offloader.copyAllEntries();
             return true;

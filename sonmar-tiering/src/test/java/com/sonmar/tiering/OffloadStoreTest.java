@@ -35,7 +35,7 @@ class OffloadStoreTest {
                     .mapToObj(position -> new DataEntry(
                             position, random.nextInt(20) == 0 ? 2 : 1, 1, 1, new byte[random.nextInt(20_000)]))
                     .toList();
-            store.writeSegment(new SegmentRange(0, 0, ENTRY_COUNT), entries, new RetainAll());
+            store.writeSegment(new SegmentRange(0, 0, ENTRY_COUNT), entries, SegmentRetention.ALL);
 
             for (Long tableId : Arrays.asList(1L, 2L, 3L, null)) {
                 long start = random.nextInt(100);
@@ -72,17 +72,5 @@ class OffloadStoreTest {
 
     private static List<Long> describeEntry(DataEntry entry) {
         return List.of(entry.position(), entry.tableId(), (long) entry.payload().length);
-    }
-
-    private static final class RetainAll implements SegmentRetention {
-        @Override
-        public boolean isNeeded(SegmentRange range) {
-            return true;
-        }
-
-        @Override
-        public boolean isNeeded(SegmentRange range, long tableId) {
-            return true;
-        }
     }
 }

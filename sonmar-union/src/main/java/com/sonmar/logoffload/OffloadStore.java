@@ -39,6 +39,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Committed log entries in the object store. A segment is a range of one shard: an index object, which names every table
@@ -49,6 +50,7 @@ import java.util.stream.Stream;
  */
 public final class OffloadStore {
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d+)-(\\d+)(?:-table(\\d+))?$");
+    private static final Pattern BACKUP_INDEX_NAME = Pattern.compile("/index-(\\d{1,18})/[^/]+$");
     private static final int REQUEST_PARALLELISM = 16;
     private static final double CACHE_FRACTION = 0.02;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
@@ -58,6 +60,10 @@ public final class OffloadStore {
 
     private final ObjectStore store;
     private final String rootLocation;
+    private final @Nullable Long backupVersion;
+
+    /** The listed indexes that were written for a backup. */
+    private final Map<SegmentRange, String> backupIndexLocations = new ConcurrentHashMap<>();
 
     /** The last listing of each shard's segments, by start position. */
     private final Map<Integer, NavigableMap<Long, SegmentRange>> listings = new ConcurrentHashMap<>();
@@ -74,8 +80,21 @@ public final class OffloadStore {
     private record BlockEntries(List<DataEntry> entries) {}
 
     public OffloadStore(ObjectStore store, ClusterInfo cluster) {
+        this(store, store.toLocation(cluster.getObjectPrefix() + "/log/"), null);
+    }
+
+    private OffloadStore(ObjectStore store, String rootLocation, @Nullable Long backupVersion) {
         this.store = store;
-        rootLocation = store.toLocation(cluster.getObjectPrefix() + "/log/");
+        this.rootLocation = rootLocation;
+        this.backupVersion = backupVersion;
+    }
+
+    /**
+     * Returns the log of the catalog backup {@code version}. The segments that it writes are visible only to the logs of that
+     * backup and later ones, so they may precede the backup: an earlier catalog would misread their entries.
+     */
+    public OffloadStore forBackup(long version) {
+        return new OffloadStore(store, rootLocation, version);
     }
 
     /** Returns about how much heap {@code entry} takes. */
@@ -99,7 +118,7 @@ public final class OffloadStore {
                 store.write(getEntriesLocation(range, table.getKey()), bytes);
             }
         });
-        store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(new Index(List.copyOf(blocks))));
+        writeIndex(range, ChecksummedCodec.encodeObject(new Index(List.copyOf(blocks))));
     }
 
     /** Returns the object of one table's {@code entries}, and adds its blocks to {@code blocks}. */
@@ -122,7 +141,7 @@ public final class OffloadStore {
 
     /** Declares that {@code range}, whose entries are lost, has none. */
     public void writeEmptySegment(SegmentRange range) {
-        store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(new Index(List.of())));
+        writeIndex(range, ChecksummedCodec.encodeObject(new Index(List.of())));
     }
 
     /** Returns the segments of {@code shard} that readers use, in order of their start. */
@@ -174,7 +193,7 @@ public final class OffloadStore {
                 store.write(target.getEntriesLocation(range, tableId), store.read(location));
             }
         }
-        store.write(target.getIndexLocation(range), store.read(getIndexLocation(range)));
+        target.writeIndex(range, store.read(getIndexLocation(range)));
     }
 
     /** Returns the first position from {@code position} on that no stored segment covers. */
@@ -271,12 +290,20 @@ public final class OffloadStore {
 
     private NavigableMap<Long, SegmentRange> listSegments(int shard) {
         NavigableMap<Long, SegmentRange> listing = new TreeMap<>();
-        for (String location : store.list(rootLocation + shard + "/index/")) {
+        for (String location : store.list(rootLocation + shard + (backupVersion == null ? "/index/" : "/index"))) {
             Matcher name = OBJECT_NAME.matcher(location);
-            if (name.find()) {
-                SegmentRange range = toRange(shard, name);
-                listing.merge(range.start(), range, (other, _) -> other.end() > range.end() ? other : range);
+            if (!name.find()) {
+                continue;
             }
+            SegmentRange range = toRange(shard, name);
+            Matcher backupName = BACKUP_INDEX_NAME.matcher(location);
+            if (backupVersion != null && backupName.find()) {
+                if (Long.parseLong(backupName.group(1)) > backupVersion) {
+                    continue;
+                }
+                backupIndexLocations.put(range, location);
+            }
+            listing.merge(range.start(), range, (other, _) -> other.end() > range.end() ? other : range);
         }
         listings.put(shard, listing);
         return listing;
@@ -288,8 +315,16 @@ public final class OffloadStore {
                 .findFirst();
     }
 
+    private void writeIndex(SegmentRange range, byte[] bytes) {
+        store.write(formatIndexLocation(range, backupVersion == null ? "index" : "index-" + backupVersion), bytes);
+    }
+
     private String getIndexLocation(SegmentRange range) {
-        return rootLocation + range.shard() + "/index/" + range.start() + "-" + range.end();
+        return backupIndexLocations.getOrDefault(range, formatIndexLocation(range, "index"));
+    }
+
+    private String formatIndexLocation(SegmentRange range, String directory) {
+        return rootLocation + range.shard() + "/" + directory + "/" + range.start() + "-" + range.end();
     }
 
     private String getEntriesLocation(SegmentRange range, long tableId) {

@@ -77,6 +77,10 @@ final class ClusterProbe implements AutoCloseable {
                 .list(archive.getStore().toLocation(metadata.getClusterInfo().clusterId() + "/"));
     }
 
+    List<String> listBackupObjects() {
+        return archive.getStore().list(archive.getStore().toLocation("backups/"));
+    }
+
     /** Returns the position in shard 0 up to which the entry's snapshot holds the log. */
     long getCoveredPosition(TableEntry entry) {
         return archive.loadCoverage(entry).positions().getFirst();
