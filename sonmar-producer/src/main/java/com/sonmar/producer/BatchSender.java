@@ -50,8 +50,10 @@ final class BatchSender {
 
     /** Returns once {@code body} is acknowledged, or throws a {@link DeliveryException}. */
     void sendBatch(byte[] body) throws InterruptedException {
-        String key = UUID.randomUUID().toString();
-        long startNanos = System.nanoTime();
+        postBody(body, UUID.randomUUID().toString(), System.nanoTime());
+    }
+
+    private void postBody(byte[] body, String key, long startNanos) throws InterruptedException {
         boolean mayBeWritten = false;
         for (long backoffMillis = 10; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
             HttpRequest request = requestTemplates
@@ -73,7 +75,10 @@ final class BatchSender {
                         && status != 429) {
                     // A refusal says nothing about an earlier attempt, which may have met another table definition or
                     // privilege.
-                    throw new DeliveryException(mayBeWritten ? Outcome.UNKNOWN : classifyRefusal(status), failure);
+                    Outcome outcome = classifyRefusal(status);
+                    boolean isUnwritten = !mayBeWritten
+                            || (outcome == Outcome.INVALID && body.length > 0 && tryFenceKey(key, startNanos));
+                    throw new DeliveryException(isUnwritten ? outcome : Outcome.UNKNOWN, failure);
                 }
                 if (response.body().startsWith(OVERLOAD_ERROR_PREFIX)) {
                     backoffMillis = Math.max(backoffMillis, MIN_OVERLOAD_BACKOFF_MILLIS);
@@ -91,6 +96,16 @@ final class BatchSender {
             }
             gatewayIndex = (gatewayIndex + 1) % requestTemplates.size();
             Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+        }
+    }
+
+    /** Uses up {@code key} with an empty batch. That fails if an earlier attempt may have written, and otherwise none can any more. */
+    private boolean tryFenceKey(String key, long startNanos) throws InterruptedException {
+        try {
+            postBody(new byte[0], key, startNanos);
+            return true;
+        } catch (DeliveryException e) {
+            return false;
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +85,36 @@ class EventProducerTest {
     }
 
     @Test
+    void anInvalidEventFailsAloneAfterLostReplies() throws Exception {
+        cluster.execute("CREATE TABLE retried (id bigint)");
+        try (EventProducer producer =
+                new EventProducer(startProxy(request -> request % 2 == 1), "retried", new ProducerOptions())) {
+            for (int id = 0; id < 20; id++) {
+                producer.sendEvent("{\"id\": " + (id == 7 ? "\"x\"" : id) + "}");
+            }
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .hasMessageContaining("22P02")
+                    .returns(Outcome.INVALID, DeliveryException::getOutcome);
+            producer.sendEvent("{\"id\": 20}");
+        }
+        assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM retried"))
+                .containsExactly(List.of("20", "20"));
+    }
+
+    /** The gateway writes the first attempt, whose reply is lost, and the proxy makes the second invalid. */
+    @Test
+    void aWrittenEventWhoseRetryIsRefusedIsNotInvalid() throws Exception {
+        cluster.execute("CREATE TABLE written (id bigint)");
+        List<URI> gateways = startProxy(request -> request == 1, (request, body) -> request == 2 ? "{" : body);
+        try (EventProducer producer = new EventProducer(gateways, "written", new ProducerOptions())) {
+            producer.sendEvent("{\"id\": 1}");
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .returns(Outcome.UNKNOWN, DeliveryException::getOutcome);
+        }
+        assertThat(cluster.queryRows("TABLE written")).containsExactly(List.of("1"));
+    }
+
+    @Test
     void anEventWithAnUnpairedSurrogateIsInvalid() throws Exception {
         cluster.execute("CREATE TABLE notes (note text)");
         String note = "a" + Character.toString(0x1F600);
@@ -137,12 +168,19 @@ class EventProducerTest {
 
     /** Forwards every request, and closes the connection without a reply if {@code losesReply} accepts its number. */
     private List<URI> startProxy(IntPredicate losesReply) throws IOException {
+        return startProxy(losesReply, (_, body) -> body);
+    }
+
+    private List<URI> startProxy(IntPredicate losesReply, BiFunction<Integer, String, String> rewriteBody)
+            throws IOException {
         proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 HttpResponse<String> reply = cluster.sendPost(
                         TestCluster.FIRST_GATEWAY,
                         exchange.getRequestURI().getRawPath(),
-                        new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8),
+                        rewriteBody.apply(
+                                requestCount.get() + 1,
+                                new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)),
                         "Idempotency-Key",
                         exchange.getRequestHeaders().getFirst("Idempotency-Key"));
                 if (!losesReply.test(requestCount.incrementAndGet())) {
