@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -15,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +32,9 @@ final class DebeziumEvents {
     private final ConnectJsonReader keyReader = new ConnectJsonReader();
     private final ConnectJsonReader valueReader = new ConnectJsonReader();
     private final Map<JsonNode, Map<String, JsonNode>> fieldSchemasByImageSchema = new IdentityHashMap<>();
+    private final Set<JsonNode> recordedSchemas = Sets.newIdentityHashSet();
+    private ColumnHistory columnHistory = ColumnHistory.EMPTY;
+    private boolean wasSnapshot;
 
     DebeziumEvents(TableDefinition table) {
         this.table = table;
@@ -68,8 +73,41 @@ final class DebeziumEvents {
         JsonParser row = convertImage(image, schema, isDelete);
         if (!isDelete) {
             checkNulls(event.payload(), schema);
+            recordColumns(operation.equals("r"), schema);
         }
         return row;
+    }
+
+    /** Covers the events of {@link #openRow} that have a schema. */
+    ColumnHistory getColumnHistory() {
+        return columnHistory;
+    }
+
+    /** Returns whether the old image of a delete event is certainly not the row of a create event. */
+    boolean deletesOtherRow(byte[] createValue, byte[] deleteValue, boolean isKeyUpdate) {
+        try {
+            ConnectJsonReader.Message create = valueReader.readMessage(createValue);
+            ConnectJsonReader.Message delete = valueReader.readMessage(deleteValue);
+            return create.schema().equals(delete.schema())
+                    && findImageSchema(delete.schema())
+                            .path("fields")
+                            .valueStream()
+                            .anyMatch(fieldSchema -> {
+                                String name = fieldSchema.path("field").asText();
+                                JsonNode newValue =
+                                        create.payload().path("after").path(name);
+                                JsonNode oldValue =
+                                        delete.payload().path("before").path(name);
+                                return !newValue.equals(oldValue)
+                                        && isLoggedValue(newValue)
+                                        && isLoggedValue(oldValue)
+                                        && !oldValue.equals(fieldSchema.get("default"))
+                                        && (fieldSchema.path("optional").asBoolean()
+                                                || (isKeyUpdate && differsFromFallback(oldValue, fieldSchema)));
+                            });
+        } catch (IOException | SonmarException e) {
+            return false;
+        }
     }
 
     /** Returns the values of the primary key as the record encodes them, or nothing if the record is malformed. */
@@ -113,6 +151,38 @@ final class DebeziumEvents {
                     : reader.readMessage(message).payload();
         } catch (IOException | SonmarException e) {
             return MissingNode.getInstance();
+        }
+    }
+
+    private static boolean isLoggedValue(JsonNode value) {
+        return !value.isNull() && !value.isMissingNode() && !ToastPlaceholders.isPlaceholder(value);
+    }
+
+    /** Without REPLICA IDENTITY FULL, an old image has a fallback for each NOT NULL column, such as 0, "", "0.00" or the epoch. */
+    private static boolean differsFromFallback(JsonNode value, JsonNode schema) {
+        if (value.isNumber()) {
+            return value.doubleValue() != 0;
+        }
+        return schema.path("type").asText().equals("string")
+                && !schema.has("name")
+                && value.asText()
+                        .chars()
+                        .anyMatch(character -> character != '0' && Character.isLetterOrDigit(character));
+    }
+
+    private void recordColumns(boolean isSnapshot, JsonNode imageSchema) {
+        if (isSnapshot != wasSnapshot) {
+            recordedSchemas.clear();
+            wasSnapshot = isSnapshot;
+        }
+        if (recordedSchemas.add(imageSchema)) {
+            columnHistory = columnHistory.appendHistory(ColumnHistory.ofEvent(
+                    isSnapshot,
+                    indexFieldSchemas(imageSchema).keySet().stream()
+                            .map(this::findColumn)
+                            .filter(Objects::nonNull)
+                            .map(Column::id)
+                            .collect(Collectors.toSet())));
         }
     }
 

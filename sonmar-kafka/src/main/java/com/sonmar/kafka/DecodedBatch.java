@@ -16,7 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's rows for the source's table and for its error table. */
-record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> errorRows, int rejectedCount) {
+record DecodedBatch(
+        BatchLayout layout, List<InputRows> rows, List<InputRows> errorRows, int rejectedCount, ColumnHistory columns) {
     private static final JsonFactory JSON = new JsonFactory();
     /** A Debezium source has one task, so it decodes a batch in parallel slices. */
     private static final int SLICE_COUNT = 4;
@@ -59,7 +60,8 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
                 layout,
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
                 slices.stream().flatMap(slice -> slice.errorRows.stream()).toList(),
-                slices.stream().mapToInt(DecodedBatch::rejectedCount).sum());
+                slices.stream().mapToInt(DecodedBatch::rejectedCount).sum(),
+                slices.stream().map(DecodedBatch::columns).reduce(ColumnHistory.EMPTY, ColumnHistory::appendHistory));
     }
 
     private static DecodedBatch decodeSlice(
@@ -96,6 +98,11 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
         List<InputRows> rows =
                 new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows(acceptsBytes);
         int rejectedCount = errors.getRowCount();
-        return new DecodedBatch(layout, rows, errors.buildRows(), rejectedCount);
+        return new DecodedBatch(
+                layout,
+                rows,
+                errors.buildRows(),
+                rejectedCount,
+                events == null ? ColumnHistory.EMPTY : events.getColumnHistory());
     }
 }

@@ -13,11 +13,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateChangeFilter {
     private static final int MAX_RECENT_CHANGE_COUNT = 8192;
-    private static final Pattern QUOTED_KEY =
-            Pattern.compile("(?s)(?<=^the order of the changes of key ).*(?= at offsets )");
+    private static final String RELOAD_HINT =
+            " truncate the table, and create the source on a new topic with a new snapshot";
+    private static final Pattern QUOTED_KEY = Pattern.compile(
+            "(?s)(?<=^the order of the changes of key |^the source table had two rows of key ).*(?= at offsets )");
 
     private final TopicInspector inspector;
     private final RangeReader ranges;
     private final BooleanSupplier isCompacted;
     private final Map<Integer, PartitionHistory> historiesByPartition = new HashMap<>();
+    private @Nullable String duplicateKeyError;
 
     LateChangeFilter(TopicInspector inspector, RangeReader ranges, BooleanSupplier isCompacted) {
         this.inspector = inspector;
@@ -50,10 +56,12 @@ final class LateChangeFilter {
             List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
         Set<Integer> partitions = new HashSet<>(startOffsets.keySet());
         records.forEach(record -> partitions.add(record.partition()));
-        BatchChanges batch = new BatchChanges(records, table);
-        boolean mayReorder =
-                partitions.size() > 1 || batch.changes.stream().anyMatch(change -> change.position() != null);
-        if (records.isEmpty() || !mayReorder) {
+        BatchChanges batch = new BatchChanges(records, startOffsets, table);
+        // A tombstone has no position, and its delete event may have been omitted.
+        boolean needsHistory = partitions.size() > 1
+                || batch.changes.stream().anyMatch(change -> change.position() != null)
+                || batch.changes.stream().allMatch(change -> change.kind() == RowChange.Kind.TOMBSTONE);
+        if (records.isEmpty() || !needsHistory) {
             clearHistory();
             return records;
         }
@@ -69,6 +77,12 @@ final class LateChangeFilter {
         return QUOTED_KEY.matcher(message).replaceFirst("(shown with the table's READ privilege)");
     }
 
+    /** Returns null unless {@link #filterRecords} has found a key with two rows. */
+    @Nullable
+    String getDuplicateKeyError() {
+        return duplicateKeyError;
+    }
+
     void clearHistory() {
         historiesByPartition.clear();
     }
@@ -82,6 +96,7 @@ final class LateChangeFilter {
         private final List<ConsumerRecord<byte[], byte[]>> records;
         private final DebeziumEvents events;
         private final List<RowChange> changes;
+        private final DuplicateKeyCheck duplicates;
         private final Map<HashCode, LatestChangeFinder> findersByKey = new HashMap<>();
         /** A delete event directly precedes its tombstone, so compaction has not removed that of any of these. */
         private final Set<RowChange> tombstonesWithoutGap = new HashSet<>();
@@ -94,12 +109,14 @@ final class LateChangeFilter {
         /** The last visited change of the current partition that has a position. */
         private @Nullable RowChange visitedEvent;
 
-        BatchChanges(List<ConsumerRecord<byte[], byte[]>> records, TableDefinition table) {
+        BatchChanges(
+                List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
             this.records = records;
             events = new DebeziumEvents(table);
             changes = DecodedBatch.splitRecords(records).parallelStream()
                     .flatMap(slice -> slice.stream().map(new DebeziumEvents(table)::describeChange))
                     .toList();
+            duplicates = new DuplicateKeyCheck(changes, startOffsets);
             changes.stream()
                     .map(RowChange::keyHash)
                     .filter(Objects::nonNull)
@@ -132,9 +149,32 @@ final class LateChangeFilter {
             }
         }
 
-        /** Omits the records that follow their key's latest change. */
+        private Set<RowChange> findDeletesOfOtherRows() {
+            Supplier<Map<RowChange, Integer>> indexesByChange = Suppliers.memoize(() ->
+                    IntStream.range(0, changes.size()).boxed().collect(Collectors.toMap(changes::get, index -> index)));
+            Function<RowChange, Optional<ConsumerRecord<byte[], byte[]>>> findRecord =
+                    change -> Optional.ofNullable(indexesByChange.get().get(change))
+                            .map(records::get)
+                            .or(() -> ranges.findLastRecord(change.partition(), change.offset(), change.offset() + 1));
+            Set<RowChange> deletes = duplicates.findDeletes(events, findRecord);
+            deletes.stream()
+                    .findAny()
+                    .flatMap(findRecord)
+                    .ifPresent(delete -> duplicateKeyError =
+                            "the source table had two rows of key %.100s at offsets up to %d:%d, as a DEFERRABLE primary key allows, so rows may be missing or stale;"
+                                            .formatted(
+                                                    events.findPrimaryKey(delete.key(), delete.value())
+                                                            .orElseThrow(),
+                                                    delete.partition(),
+                                                    delete.offset())
+                                    + RELOAD_HINT);
+            return deletes;
+        }
+
+        /** Omits the records that follow their key's latest change, such as a delete's tombstone, and the deletes of other rows. */
         List<ConsumerRecord<byte[], byte[]>> selectRecords(Map<Integer, Long> startOffsets) {
             Map<HashCode, RowChange> latestByKey = new HashMap<>();
+            Set<RowChange> deletesOfOtherRows = findDeletesOfOtherRows();
             Set<HashCode> settledKeys = new HashSet<>();
             List<ConsumerRecord<byte[], byte[]>> output = new ArrayList<>();
             for (int index = 0; index < records.size(); index++) {
@@ -147,7 +187,8 @@ final class LateChangeFilter {
                 RowChange latest = latestByKey.computeIfAbsent(key, _ -> findLatest(key, record));
                 boolean isLatestApplied = latest.offset() < startOffsets.getOrDefault(latest.partition(), 0L)
                         || settledKeys.contains(key);
-                if (!isLatestApplied) {
+                if (!isLatestApplied
+                        && (deletesOfOtherRows.isEmpty() || !deletesOfOtherRows.contains(changes.get(index)))) {
                     output.add(record);
                 }
                 if (record.partition() == latest.partition() && record.offset() == latest.offset()) {
@@ -159,6 +200,7 @@ final class LateChangeFilter {
 
         /** Takes a partition's changes in descending order. */
         private void visitChange(RowChange change) {
+            duplicates.addChange(change);
             if (visitedChange != null && visitedChange.offset() == change.offset() + 1) {
                 tombstonesWithoutGap.add(visitedChange);
             }
@@ -203,7 +245,7 @@ final class LateChangeFilter {
                                     left.offset(),
                                     right.partition(),
                                     right.offset())
-                    + " truncate the table, and create the source on a new topic with a new snapshot";
+                    + RELOAD_HINT;
             return left.removesRow() || right.removesRow()
                     ? new SourceStoppedException(message)
                     : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", message);

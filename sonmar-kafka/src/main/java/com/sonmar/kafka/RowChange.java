@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasCreateTime whether {@code timestamp} is the producer's, and not the broker's
  * @param commitMillis the database's time of the change; -1 if the event has none
  * @param emitNanos Debezium's time of the event; -1 if the event has none
+ * @param transactionId PostgreSQL's; -1 if the event has none
+ * @param isKeyUpdate whether it is the delete or the create event of an update of the primary key
  */
 record RowChange(
         int partition,
@@ -27,12 +29,15 @@ record RowChange(
         boolean hasCreateTime,
         @Nullable SourcePosition position,
         long commitMillis,
-        long emitNanos) {
+        long emitNanos,
+        long transactionId,
+        boolean isKeyUpdate) {
     private static final Set<String> ROW_OPERATIONS = Set.of("c", "r", "u", "d");
 
     enum Kind {
         SNAPSHOT_READ,
-        UPSERT,
+        CREATE,
+        UPDATE,
         DELETE,
         TOMBSTONE
     }
@@ -40,8 +45,9 @@ record RowChange(
     static RowChange create(ConsumerRecord<byte[], byte[]> record, Optional<List<JsonNode>> key, JsonNode event) {
         Kind kind = switch (event.path("op").asText()) {
             case "r" -> Kind.SNAPSHOT_READ;
+            case "c" -> Kind.CREATE;
             case "d" -> Kind.DELETE;
-            default -> record.value() == null ? Kind.TOMBSTONE : Kind.UPSERT;
+            default -> record.value() == null ? Kind.TOMBSTONE : Kind.UPDATE;
         };
         boolean changesRow = record.value() == null
                 || ROW_OPERATIONS.contains(event.path("op").asText());
@@ -55,8 +61,11 @@ record RowChange(
                 record.timestamp(),
                 record.timestampType() == TimestampType.CREATE_TIME,
                 SourcePosition.parsePosition(event.path("source")),
-                getTime(event.path("source").path("ts_ms")),
-                getTime(event.path("ts_ns")));
+                getLong(event.path("source").path("ts_ms")),
+                getLong(event.path("ts_ns")),
+                getLong(event.path("source").path("txId")),
+                record.headers().lastHeader("__debezium.oldkey") != null
+                        || record.headers().lastHeader("__debezium.newkey") != null);
     }
 
     boolean removesRow() {
@@ -124,7 +133,7 @@ record RowChange(
         return left < 0 || right < 0 ? 0 : Long.compare(left, right);
     }
 
-    private static long getTime(JsonNode value) {
+    private static long getLong(JsonNode value) {
         return value.isIntegralNumber() ? value.longValue() : -1;
     }
 }

@@ -42,7 +42,7 @@ public final class SourceRunner implements AutoCloseable {
     /** {@code gatewayName} is null while the source is paused. */
     public record TaskStatus(
             String sourceName,
-            String tableName,
+            TableDefinition table,
             String topic,
             int taskIndex,
             @Nullable String gatewayName,
@@ -50,8 +50,15 @@ public final class SourceRunner implements AutoCloseable {
             boolean mayReadTable) {
         /** Returns the task's error, which quotes a row's key only if {@code mayReadTable}. */
         public @Nullable String getError() {
-            String error = progress.error();
-            return error == null || mayReadTable ? error : LateChangeFilter.omitKey(error);
+            String error = progress.error() != null ? progress.error() : progress.duplicateKeyError();
+            if (error != null) {
+                return mayReadTable ? error : LateChangeFilter.omitKey(error);
+            }
+            List<String> omittedColumns = progress.columns().listOmittedColumns(table);
+            return omittedColumns.isEmpty()
+                    ? null
+                    : "changes store NULL in the columns %s, which only the snapshot had, as with a generated or dropped source column; drop them, and compute a generated one in a view"
+                            .formatted(omittedColumns);
         }
     }
 
@@ -76,7 +83,7 @@ public final class SourceRunner implements AutoCloseable {
                 .filter(task -> !task.isObsolete() || readProgress(task).isPresent())
                 .map(task -> new TaskStatus(
                         task.source().name(),
-                        catalog.getTable(task.source().tableId()).definition().name(),
+                        catalog.getTable(task.source().tableId()).definition(),
                         new SourceOptions(task.source().options()).getTopic(),
                         task.index(),
                         task.isPaused() ? null : task.selectGateway(gateways),

@@ -236,6 +236,7 @@ final class SourceTask implements Runnable {
                     DecodedBatch batch = decodeBatch(records, progress.offsets(), layout, readers);
                     Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
                     TaskProgress next = progress.withUnreadSince(guard.getUnreadSinceMillis())
+                            .withEventChecks(batch.columns(), readers.filter().getDuplicateKeyError())
                             .withBatch(
                                     new TaskProgress.PendingBatch(progress.offsets(), records.size()),
                                     batch.rejectedCount(),

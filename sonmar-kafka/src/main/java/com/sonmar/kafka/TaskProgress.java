@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param layoutName the register with the {@link BatchLayout} of the last batch
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
+ * @param columns empty if the stored value lacks it
+ * @param duplicateKeyError the first finding of a {@link DuplicateKeyCheck}, which does not stop the task
  */
 public record TaskProgress(
         int formatVersion,
@@ -38,7 +41,9 @@ public record TaskProgress(
         @Nullable Long unreadSinceMillis,
         @Nullable String layoutName,
         @Nullable String stopReason,
-        boolean needsStaleRowCheck) {
+        boolean needsStaleRowCheck,
+        ColumnHistory columns,
+        @Nullable String duplicateKeyError) {
     private static final int FORMAT_VERSION = 2;
     private static final int MAX_ERROR_LENGTH = 1000;
 
@@ -60,6 +65,7 @@ public record TaskProgress(
                 "formatVersion is %s; expected at most %s",
                 formatVersion,
                 FORMAT_VERSION);
+        columns = Objects.requireNonNullElse(columns, ColumnHistory.EMPTY);
     }
 
     static TaskProgress startAt(Map<Integer, OffsetAndMetadata> positions) {
@@ -76,7 +82,9 @@ public record TaskProgress(
                 null,
                 null,
                 null,
-                false);
+                false,
+                ColumnHistory.EMPTY,
+                null);
     }
 
     /** Before format version 2, only its size in Kafka limited a batch. */
@@ -111,7 +119,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
@@ -128,7 +138,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withError(String message) {
@@ -145,7 +157,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withStopReason(String reason) {
@@ -162,7 +176,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."),
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withUnreadSince(@Nullable Long millis) {
@@ -179,7 +195,9 @@ public record TaskProgress(
                 millis,
                 layoutName,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withLayoutName(@Nullable String name) {
@@ -196,7 +214,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 name,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     TaskProgress withStaleRowCheck(boolean isNeeded) {
@@ -213,7 +233,29 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 stopReason,
-                isNeeded);
+                isNeeded,
+                columns,
+                duplicateKeyError);
+    }
+
+    /** Adds what the Debezium events of a batch have shown. */
+    TaskProgress withEventChecks(ColumnHistory batchColumns, @Nullable String batchError) {
+        return new TaskProgress(
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                lag,
+                error,
+                unreadSinceMillis,
+                layoutName,
+                stopReason,
+                needsStaleRowCheck,
+                columns.appendHistory(batchColumns),
+                duplicateKeyError != null ? duplicateKeyError : batchError);
     }
 
     /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
@@ -233,7 +275,9 @@ public record TaskProgress(
                 unreadSinceMillis,
                 layoutName,
                 stopReason,
-                needsStaleRowCheck);
+                needsStaleRowCheck,
+                columns,
+                duplicateKeyError);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

@@ -15,7 +15,9 @@ class PartitionHistoryTest {
         PartitionHistory history = new PartitionHistory(0, null);
         for (long offset = 0; offset < 100; offset++) {
             history.addChange(
-                    new RowChange(0, offset, null, RowChange.Kind.SNAPSHOT_READ, offset, true, position, -1, -1), 10);
+                    new RowChange(
+                            0, offset, null, RowChange.Kind.SNAPSHOT_READ, offset, true, position, -1, -1, -1, false),
+                    10);
         }
         List<RowChange> visited = new ArrayList<>();
 

@@ -23,7 +23,7 @@ public final class KafkaMonitoring {
     public static void registerSources(SourceRunner runner, SystemTables tables, MeterRegistry meters) {
         tables.register(new SystemTable<>("sonmar.kafka_tasks", context -> readStatuses(runner, context))
                 .addColumn("source_name", DataType.TEXT, TaskStatus::sourceName)
-                .addColumn("table_name", DataType.TEXT, TaskStatus::tableName)
+                .addColumn("table_name", DataType.TEXT, task -> task.table().name())
                 .addColumn("topic", DataType.TEXT, TaskStatus::topic)
                 .addColumn("task", DataType.INTEGER, TaskStatus::taskIndex)
                 .addColumn("gateway", DataType.TEXT, TaskStatus::gatewayName)

@@ -1,0 +1,118 @@
+package com.sonmar.kafka;
+
+import com.google.common.hash.HashCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the delete events that would remove another row than their own. With a deferrable primary key, a transaction can create a second
+ * row with a key, and then delete the first.
+ */
+final class DuplicateKeyCheck {
+    private final Map<HashCode, KeyScan> scansByKey = new HashMap<>();
+    private final Map<Integer, Long> startOffsets;
+
+    /** A create event, and the key's next event, which is a delete of the same transaction. */
+    private static final class Candidate {
+        private final RowChange create;
+        private final RowChange delete;
+        private @Nullable RowChange previous;
+
+        Candidate(RowChange create, RowChange delete) {
+            this.create = create;
+            this.delete = delete;
+        }
+
+        boolean isKeyUpdate() {
+            return create.isKeyUpdate() || delete.isKeyUpdate();
+        }
+
+        /** An event that was sent again has no higher position, and a plain insert may follow an unseen TRUNCATE. */
+        boolean followsExistingRow() {
+            return isKeyUpdate()
+                    && previous != null
+                    && !previous.removesRow()
+                    && previous.position() instanceof SourcePosition earlier
+                    && create.position() instanceof SourcePosition later
+                    && earlier.hasLowerGlobalPosition(later);
+        }
+    }
+
+    private static final class KeyScan {
+        private final List<Candidate> candidates = new ArrayList<>(0);
+        private @Nullable RowChange next;
+        private boolean hasSeveralPartitions;
+    }
+
+    DuplicateKeyCheck(List<RowChange> batch, Map<Integer, Long> startOffsets) {
+        this.startOffsets = startOffsets;
+        for (RowChange change : batch) {
+            if (change.kind() == RowChange.Kind.DELETE
+                    && change.transactionId() >= 0
+                    && change.keyHash() instanceof HashCode key) {
+                scansByKey.put(key, new KeyScan());
+            }
+        }
+    }
+
+    /** Takes each partition's changes in descending order of offset. */
+    void addChange(RowChange change) {
+        KeyScan scan = scansByKey.get(change.keyHash());
+        if (scan == null) {
+            return;
+        }
+        RowChange next = scan.next;
+        scan.next = change;
+        if (next == null) {
+            return;
+        }
+        scan.hasSeveralPartitions |= next.partition() != change.partition();
+        if (!scan.candidates.isEmpty() && scan.candidates.getLast().previous == null) {
+            scan.candidates.getLast().previous = change;
+        }
+        if (change.kind() == RowChange.Kind.CREATE
+                && next.kind() == RowChange.Kind.DELETE
+                && next.transactionId() == change.transactionId()
+                && isInBatch(next)) {
+            scan.candidates.add(new Candidate(change, next));
+        }
+    }
+
+    /**
+     * Returns the delete events of the batch whose key had two rows. It reads at most one record from before the batch.
+     *
+     * @param findRecord returns nothing if compaction has removed the record
+     */
+    Set<RowChange> findDeletes(
+            DebeziumEvents events, Function<RowChange, Optional<ConsumerRecord<byte[], byte[]>>> findRecord) {
+        Set<RowChange> deletes = new HashSet<>();
+        int earlierCreateCount = 0;
+        for (KeyScan scan : scansByKey.values()) {
+            for (Candidate candidate : scan.hasSeveralPartitions ? List.<Candidate>of() : scan.candidates) {
+                if (candidate.followsExistingRow()) {
+                    deletes.add(candidate.delete);
+                } else if (isInBatch(candidate.create) || earlierCreateCount++ == 0) {
+                    byte[] delete =
+                            findRecord.apply(candidate.delete).orElseThrow().value();
+                    findRecord
+                            .apply(candidate.create)
+                            .filter(create -> events.deletesOtherRow(create.value(), delete, candidate.isKeyUpdate()))
+                            .ifPresent(_ -> deletes.add(candidate.delete));
+                }
+            }
+        }
+        return deletes;
+    }
+
+    private boolean isInBatch(RowChange change) {
+        return change.offset() >= startOffsets.getOrDefault(change.partition(), 0L);
+    }
+}

@@ -1,0 +1,181 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A Debezium source reports events that show a column that is not streamed, or two rows with one key. */
+class DebeziumFidelityTest extends KafkaFixture {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final List<ProducerRecord<String, String>> records = new ArrayList<>();
+    private String name = "";
+    private int recordCount;
+
+    @Test
+    void aColumnThatOnlyTheSnapshotHasIsReportedUntilItIsDropped() throws Exception {
+        createObjects("generated");
+        addEvent("r", 1, "{'id': 1, 'note': 'a', 'total': 10}");
+        assertThat(loadRecords()).isEqualTo("null");
+        setPaused(true);
+        setPaused(false);
+
+        addEvent("u", 2, "{'id': 1, 'note': 'b'}");
+        assertThat(loadRecords()).contains("[total]", "generated");
+        addEvent("c", 3, "{'id': 2, 'note': 'c'}");
+        assertThat(loadRecords()).contains("[total]");
+        assertThat(queryText("SELECT note FROM generated ORDER BY id")).isEqualTo("b; c");
+        cluster.execute("ALTER TABLE generated DROP COLUMN total");
+        assertThat(loadRecords()).isEqualTo("null");
+    }
+
+    @Test
+    void aColumnThatTheSourceTableAddsOrDropsIsNoError() throws Exception {
+        createObjects("altered");
+        addEvent("r", 1, "{'id': 1, 'note': 'a'}");
+        addEvent("u", 2, "{'id': 1, 'note': 'b'}");
+        addEvent("u", 3, "{'id': 1}");
+        addEvent("r", 4, "{'id': 1, 'total': 10}");
+
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("SELECT total FROM altered")).isEqualTo("10");
+    }
+
+    /** The events are those of a table without the column. */
+    @Test
+    @ExpectedToFail(value = "no event shows the generated column", withExceptions = AssertionError.class)
+    void aGeneratedColumnThatNoSnapshotHasIsReported() throws Exception {
+        createObjects("unseen");
+        addEvent("c", 1, "{'id': 1, 'note': 'a'}");
+
+        assertThat(loadRecords()).contains("total");
+    }
+
+    /** Key 2 is created while it exists. A difference of the rows shows that, or else the earlier event of the key. */
+    @ParameterizedTest
+    @CsvSource({
+        "other_note, false, true, false, b, 10",
+        "other_total, false, true, false, a, 20",
+        "inserted_first, false, false, false, b, 10",
+        "later_batch, false, true, true, b, 10",
+        "equal_rows, true, true, false, a, 10"
+    })
+    void aDeleteOfTheOlderOfTwoRowsWithOneKeyIsSkippedAndReported(
+            String tableName, boolean hasSnapshot, boolean isKeyUpdate, boolean isSplit, String oldNote, int oldTotal)
+            throws Exception {
+        createObjects(tableName);
+        String oldRow = "{'id': 2, 'note': '%s', 'total': %d}".formatted(oldNote, oldTotal);
+        if (hasSnapshot) {
+            addEvent("r", 1, oldRow);
+        }
+        addEvent("c", 2, "{'id': 2, 'note': 'a', 'total': 10}");
+        if (isKeyUpdate) {
+            markKeyUpdate();
+        }
+        if (isSplit) {
+            loadRecords();
+        }
+        addEvent("d", 2, oldRow);
+        addTombstone();
+        assertThat(loadRecords()).contains("key [2]", "DEFERRABLE");
+        setPaused(true);
+        setPaused(false);
+        addTombstone();
+
+        assertThat(loadRecords()).contains("DEFERRABLE");
+        assertThat(queryText("TABLE " + name)).isEqualTo("2 a 10");
+    }
+
+    /** The events are those of a row that moves to key 2 and is then deleted. */
+    @Test
+    @ExpectedToFail(value = "no event shows that the key had two equal rows", withExceptions = AssertionError.class)
+    void aDeleteOfTheOlderOfTwoEqualRowsWithoutAnEarlierEventIsReported() throws Exception {
+        createObjects("unknown_row");
+        addEvent("c", 2, "{'id': 2, 'note': 'a', 'total': 10}");
+        markKeyUpdate();
+        addEvent("d", 2, "{'id': 2, 'note': 'a', 'total': 10}");
+
+        assertThat(loadRecords()).contains("DEFERRABLE");
+    }
+
+    @Test
+    void aTransactionMayDeleteTheRowThatItCreated() throws Exception {
+        createObjects("transient_rows");
+        String row = "{'id': 1, 'note': 'a', 'total': 10}";
+        String updatedRow = "{'id': 1, 'note': 'b', 'total': 20}";
+        // The second is the old image without REPLICA IDENTITY FULL.
+        for (String oldImage : List.of(row, "{'id': 1, 'note': null, 'total': 0}", updatedRow)) {
+            addEvent("c", 1, row);
+            markKeyUpdate();
+            if (oldImage.equals(updatedRow)) {
+                addEvent("u", 1, updatedRow);
+            }
+            addEvent("d", 1, oldImage);
+        }
+        addEvent("c", 2, row);
+        markKeyUpdate();
+        // Debezium sends an event again after a restart.
+        records.add(records.getLast());
+        addEvent("d", 2, row);
+
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("SELECT count(*) FROM transient_rows")).isEqualTo("0");
+    }
+
+    private void createObjects(String tableName) throws Exception {
+        name = tableName;
+        broker.createTopic(name, 1);
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, note text, total bigint)");
+        createSource(name, ", format = 'debezium'");
+    }
+
+    private void setPaused(boolean isPaused) throws Exception {
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = " + isPaused + ")");
+    }
+
+    /** Of the fields of {@code image}, only {@code note} is optional. */
+    private void addEvent(String operation, int transactionId, String image) throws IOException {
+        var row = JSON.readTree(image.replace('\'', '"'));
+        ObjectNode event = JSON.createObjectNode();
+        var fields = event.putObject("schema")
+                .putArray("fields")
+                .addObject()
+                .put("field", "after")
+                .putArray("fields");
+        row.forEachEntry((field, _) -> fields.addObject()
+                .put("field", field)
+                .put("type", field.equals("note") ? "string" : "int64")
+                .put("optional", field.equals("note")));
+        ObjectNode payload = event.putObject("payload").put("op", operation);
+        payload.set(operation.equals("d") ? "before" : "after", row);
+        payload.putObject("source").put("txId", transactionId).put("lsn", recordCount + records.size());
+        records.add(new ProducerRecord<>(name, "{\"id\": " + row.get("id") + "}", event.toString()));
+    }
+
+    private void addTombstone() {
+        records.add(new ProducerRecord<>(name, "{\"id\": 2}", null));
+    }
+
+    private void markKeyUpdate() {
+        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
+    }
+
+    /** Sends the added records, and returns the source's error once it has loaded them. */
+    private String loadRecords() throws Exception {
+        broker.sendRecords(records.stream());
+        recordCount += records.size();
+        records.clear();
+        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
+        waitUntilTrue("SELECT lag = 0 AND record_count = " + recordCount + task);
+        return queryText("SELECT error" + task);
+    }
+}
