@@ -70,33 +70,50 @@ public final class BackupStore {
                 .reduce(-1, Math::max);
         storedVersion.accumulateAndGet(version, Math::max);
         if (version < minVersion) {
-            CatalogBackup backup = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
-            Catalog catalog = backup.buildCatalog(backup.getVersion());
-            if (changesStoredRelations(catalog, backup.cluster())) {
-                backUpLog.accept(catalog);
-            } else {
-                backUpRegisters.run();
-            }
-            writeBackup(backup);
+            writeLatestBackup(metadata);
         }
     }
 
-    /** Returns whether {@code catalog} may lack or redefine a table or view of the newest backup. */
-    private boolean changesStoredRelations(Catalog catalog, ClusterInfo cluster) {
+    /** Stores the latest catalog if this log has no backup, or its newest one is unreadable. */
+    void repairBackup(MetadataClient metadata) {
+        if (findNewestName(metadata.getClusterInfo())
+                .flatMap(this::tryReadCatalog)
+                .isEmpty()) {
+            writeLatestBackup(metadata);
+        }
+    }
+
+    private void writeLatestBackup(MetadataClient metadata) {
+        CatalogBackup backup = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
+        Catalog catalog = backup.buildCatalog(backup.getVersion());
+        if (findNewestName(backup.cluster()).orElse(null) instanceof BackupName name
+                && tryReadCatalog(name)
+                        .filter(stored -> hasSameRelations(stored, catalog))
+                        .isEmpty()) {
+            backUpLog.accept(catalog);
+        } else {
+            backUpRegisters.run();
+        }
+        writeBackup(backup);
+    }
+
+    private Optional<BackupName> findNewestName(ClusterInfo cluster) {
+        return listBackups(cluster).stream().max(Comparator.comparingLong(BackupName::version));
+    }
+
+    /** Returns nothing for a backup that is corrupt, or that another node has just deleted. */
+    private Optional<Catalog> tryReadCatalog(BackupName name) {
         try {
-            return listBackups(cluster).stream()
-                    .max(Comparator.comparingLong(BackupName::version))
-                    .map(name -> name.readBackup(store).buildCatalog(name.version()))
-                    .filter(stored -> !hasSameRelations(stored, catalog))
-                    .isPresent();
+            return Optional.of(name.readBackup(store).buildCatalog(name.version()));
         } catch (SonmarException e) {
             if (!ObjectStore.isDamage(e)) {
                 throw e;
             }
-            return true;
+            return Optional.empty();
         }
     }
 
+    /** Returns whether {@code catalog} has each table and view of {@code stored}, with the same definition. */
     private static boolean hasSameRelations(Catalog stored, Catalog catalog) {
         return stored.getTables().stream()
                         .map(TableEntry::definition)

@@ -82,7 +82,7 @@ final class LogOffloader {
         processShards(
                 IntStream.range(0, ends.size()).toArray(),
                 (retention, shard) -> copyShard(shard, ends.get(shard), retention));
-        context.backups().verifyBackup(context.metadata(), 0);
+        context.backups().repairBackup(context.metadata());
         context.storeVerifier().writeHeartbeat();
     }
 

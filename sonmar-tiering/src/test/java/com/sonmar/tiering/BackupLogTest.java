@@ -82,6 +82,20 @@ class BackupLogTest {
         }
     }
 
+    @Test
+    void backupProcedureReplacesACorruptBackupOfTheLatestVersion(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            fixture.metadata.getCatalogStore().addContentVersion();
+            fixture.maintenance.backUpCluster();
+            BackupName name = BackupName.listNames(fixture.store, null).getFirst();
+            fixture.store.write(name.getLocation(fixture.store), new byte[100]);
+
+            fixture.maintenance.backUpCluster();
+
+            assertThat(name.readBackup(fixture.store).getVersion()).isEqualTo(name.version());
+        }
+    }
+
     private static void waitForBackup(TieringFixture fixture, long minVersion) {
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> new BackupStore(fixture.store)

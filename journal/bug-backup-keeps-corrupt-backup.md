@@ -1,0 +1,8 @@
+# `sonmar.backup()` left a corrupt backup in place
+
+- **Found by:** a model that tested the operator's tools, from the code. It was not reproduced on separate processes.
+- **How it showed:** With an unchanged catalog, the call succeeded although the only backup was unreadable.
+- **Cause:** It checked only that a backup of the latest version was listed.
+- **Fix:** It reads the newest backup, and stores the latest catalog if that one is corrupt.
+- **Cost:** One more read for each call. The periodic job still replaces a corrupt backup only after a catalog change.
+- **Test:** `BackupLogTest.backupProcedureReplacesACorruptBackupOfTheLatestVersion`.
