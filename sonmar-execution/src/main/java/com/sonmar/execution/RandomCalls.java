@@ -9,6 +9,7 @@ import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -38,8 +39,19 @@ public final class RandomCalls {
         });
     }
 
-    /** Returns {@code expression} with no arguments in its calls, which serves to compare it with a copy of its text. */
-    public static Expression eraseCallSites(Expression expression) {
+    /** Returns the first of {@code candidates} that differs from {@code expression} only in its call sites, or else {@code expression}. */
+    public static Expression findCopy(Collection<Expression> candidates, Expression expression) {
+        if (!containsCall(expression) || candidates.contains(expression)) {
+            return expression;
+        }
+        Expression erased = eraseCallSites(expression);
+        return candidates.stream()
+                .filter(candidate -> eraseCallSites(candidate).equals(erased))
+                .findFirst()
+                .orElse(expression);
+    }
+
+    private static Expression eraseCallSites(Expression expression) {
         return Expressions.rewrite(
                 expression,
                 node -> node instanceof Expression.Call call && call.function().equals(FUNCTION)

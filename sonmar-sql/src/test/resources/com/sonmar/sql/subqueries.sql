@@ -114,3 +114,4 @@ SELECT (SELECT a + 1), sum((SELECT a + 1)), rank() OVER (ORDER BY (SELECT a + 1)
 SELECT floor(random() * 0) + store_id, count(*) FROM events GROUP BY floor(random() * 0) + store_id
 SELECT count(*) FROM (SELECT DISTINCT floor(random() * 2) FROM generate_series(1, 200) ORDER BY floor(random() * 2)) s
 SELECT count(*) FROM (SELECT random() AS r FROM generate_series(1, 2000) ORDER BY random() LIMIT 20) s WHERE r < 0.1
+SELECT 1 + (floor(random() * 0) + store_id), grouping(floor(random() * 0) + store_id) FROM events GROUP BY ROLLUP (floor(random() * 0) + store_id)

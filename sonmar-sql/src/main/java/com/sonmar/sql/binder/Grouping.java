@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
@@ -36,6 +37,7 @@ final class Grouping {
     private final List<Set<Expression>> sets;
     private final Map<Expression, Integer> keyIndexes = new LinkedHashMap<>();
     private final Map<AggregateCall, Integer> callIndexes = new LinkedHashMap<>();
+    private final boolean hasRandomKey;
 
     /** Checks that {@code expressions} read input columns only through the keys of {@code sets} and aggregates. */
     Grouping(BindContext context, Scope scope, List<Set<Expression>> sets, List<Expression> expressions) {
@@ -43,6 +45,7 @@ final class Grouping {
         this.scope = scope;
         this.sets = sets.stream().<Set<Expression>>map(LinkedHashSet::new).toList();
         sets.forEach(set -> set.forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size())));
+        hasRandomKey = keyIndexes.keySet().stream().anyMatch(RandomCalls::containsCall);
         QueryBinder.checkColumnCount(keyIndexes.size());
         expressions.forEach(this::collect);
     }
@@ -68,7 +71,7 @@ final class Grouping {
 
     /** Returns one of the constructor's expressions, over the output of {@link #aggregate}. */
     Expression rewrite(Expression expression) {
-        Integer key = keyIndexes.get(expression);
+        Integer key = keyIndexes.get(matchKey(expression));
         if (key != null) {
             return new ColumnReference(key, expression.type());
         }
@@ -77,7 +80,7 @@ final class Grouping {
                 new ColumnReference(
                         keyIndexes.size() + (sets.size() == 1 ? 0 : 1) + Objects.requireNonNull(callIndexes.get(call)),
                         call.type());
-            case GroupingFunction _ -> rewriteGroupingFunction(Expressions.getChildren(expression));
+            case GroupingFunction _ -> rewriteGroupingFunction(matchArguments(expression));
             case null, default ->
                 Expressions.withChildren(
                         expression, Plans.rewriteAll(Expressions.getChildren(expression), this::rewrite));
@@ -145,13 +148,13 @@ final class Grouping {
     }
 
     private void collect(Expression expression) {
-        if (keyIndexes.containsKey(expression)) {
+        if (keyIndexes.containsKey(matchKey(expression))) {
             return;
         }
         switch (context.getPlaceholders().find(expression)) {
             case Aggregation(AggregateCall call) -> callIndexes.putIfAbsent(call, callIndexes.size());
             case GroupingFunction _ -> {
-                if (!keyIndexes.keySet().containsAll(Expressions.getChildren(expression))) {
+                if (!keyIndexes.keySet().containsAll(matchArguments(expression))) {
                     throw SqlState.GROUPING_ERROR.toException(
                             "arguments to GROUPING must be grouping expressions of the associated query level");
                 }
@@ -163,6 +166,15 @@ final class Grouping {
                 Expressions.getChildren(expression).forEach(this::collect);
             }
         }
+    }
+
+    /** As in PostgreSQL, a copy of a key with {@code random()} is that key. */
+    private Expression matchKey(Expression expression) {
+        return hasRandomKey ? RandomCalls.findCopy(keyIndexes.keySet(), expression) : expression;
+    }
+
+    private List<Expression> matchArguments(Expression groupingFunction) {
+        return Plans.rewriteAll(Expressions.getChildren(groupingFunction), this::matchKey);
     }
 
     /** A column is constant within a group if its table's primary key is grouped, so it can be one more key. */

@@ -1,6 +1,7 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.algebra.Relation;
@@ -196,8 +197,10 @@ final class SelectBinder {
 
     private Expression bindKey(Clause clause, ExpressionNode node, int outputIndex) {
         if (outputIndex == SelectList.NOT_FOUND) {
-            return list.matchRandomKey(context.getCoercions()
-                    .resolveUnknown(binder.withClause(clause).bind(node)));
+            return RandomCalls.findCopy(
+                    list.expressions(),
+                    context.getCoercions()
+                            .resolveUnknown(binder.withClause(clause).bind(node)));
         }
         Expression key =
                 context.getCoercions().resolveUnknown(list.expressions().get(outputIndex));

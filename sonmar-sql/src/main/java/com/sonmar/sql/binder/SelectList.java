@@ -2,7 +2,6 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.TypeKind;
-import com.sonmar.execution.RandomCalls;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
@@ -43,17 +42,5 @@ record SelectList(List<String> names, List<Expression> expressions) {
             }
         }
         return found;
-    }
-
-    /** As in PostgreSQL, a key that repeats an output with {@code random()} is that output. Returns any other key unchanged. */
-    Expression matchRandomKey(Expression key) {
-        if (!RandomCalls.containsCall(key)) {
-            return key;
-        }
-        Expression erasedKey = RandomCalls.eraseCallSites(key);
-        return expressions.stream()
-                .filter(output -> RandomCalls.eraseCallSites(output).equals(erasedKey))
-                .findFirst()
-                .orElse(key);
     }
 }
