@@ -26,7 +26,7 @@ final class TimeZoneNames {
             NZDT=13 NDT=-2.5 ADT=-3 BRT=-3 NST=-3.5 AST=-4 EDT=-4 EST=-5 CDT=-5 CST=-6 MDT=-6 MST=-7 PDT=-7 PST=-8 \
             AKDT=-8 AKST=-9 HST=-10""");
     private static final Pattern POSIX =
-            Pattern.compile("(?:[A-Z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::([0-5]?\\d))?(?::([0-5]?\\d))?([A-Z<].*)?");
+            Pattern.compile("(?:[A-Z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::([0-5]?\\d))?(?::([0-5]?\\d))?( *[A-Z<].*)?");
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d{0,6})?");
 
     private TimeZoneNames() {}
