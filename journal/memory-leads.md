@@ -12,7 +12,7 @@ where a query's memory limit is 146 MB.
 | Operators hold large values outside the budget | 40 statements over 800 rows of 1 MB, and joins that repeat them | No node exited. 14 failed with `53200`, and one reached a timeout of 90 s. Those statements were not kept. A new set of 45 found [aggregations that did not spill](bug-aggregation-of-long-values-does-not-spill.md); one kind remains. |
 | State that a session keeps | Thousands of `PREPARE` and `DECLARE` statements | Cursors are bounded. Prepared statements [were not](bug-prepared-statements-kill-gateway.md). |
 | Entries in flight to a follower; log replies | Tests | [Fixed](bug-large-entries-exhaust-log-heap.md), as is [their number](bug-many-tails-catch-up-at-once.md) |
-| A log node's unsent replies to slow readers | Paused workers, and rows of 6 MB | [Open](bug-unsent-log-replies-exhaust-memory.md) |
+| A log node's unsent replies to slow readers | Paused workers, and rows of 6 MB | [Fixed](bug-unsent-log-replies-exhaust-memory.md) |
 | The catalog grows with columns times versions | A table of 1,600 columns | [Reduced](bug-wide-table-fills-metadata-heap.md) |
 | A discarded state's build side; an old cut's tail that passes as small; a panel's latest rows | Reading | Fixed earlier: [join sides](bug-stateless-views-retain-join-sides.md), [copies](bug-small-table-copy-kills-workers.md), [latest rows](bug-latest-rows-exhaust-gateway-heap.md) |
 | `SegmentWriter`, and a segment's text above 2 GiB | Reading | A segment is bounded by [its weight](bug-view-of-wide-column-kills-workers.md). |

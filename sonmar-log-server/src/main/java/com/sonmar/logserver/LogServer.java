@@ -115,7 +115,7 @@ public final class LogServer {
                 options,
                 minPositions,
                 environment.meters());
-        reader = new ShardReader(store);
+        reader = new ShardReader(loop, store);
     }
 
     public void start() {
@@ -133,7 +133,14 @@ public final class LogServer {
         register(
                 ClientProtocol.LIST_TABLES,
                 request -> reader.listTables(getShard(request.shard()), request.fromPosition()));
-        register(ClientProtocol.READ, request -> reader.read(getShard(request.shard()), request));
+        environment
+                .rpcServer()
+                .registerWithReservation(
+                        ClientProtocol.READ,
+                        (request, reservation) -> submitRequest(
+                                context.loop(),
+                                _ -> reader.read(getShard(request.shard()), request, reservation),
+                                request));
         register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
         register(PeerProtocol.REPLICATE, request -> getShard(request.shard()).replicate(request));
@@ -202,11 +209,14 @@ public final class LogServer {
     }
 
     private <Q, R> void register(RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
-        environment.rpcServer().register(method, request -> {
-            CompletableFuture<R> reply = new CompletableFuture<>();
-            executor.execute(() -> handleRequest(handler, request, reply));
-            return reply;
-        });
+        environment.rpcServer().register(method, request -> submitRequest(executor, handler, request));
+    }
+
+    private <Q, R> CompletableFuture<R> submitRequest(
+            Executor executor, Function<Q, CompletableFuture<R>> handler, Q request) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        executor.execute(() -> handleRequest(handler, request, reply));
+        return reply;
     }
 
     private <Q, R> void handleRequest(

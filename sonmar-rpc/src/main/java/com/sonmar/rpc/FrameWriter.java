@@ -13,6 +13,7 @@ final class FrameWriter {
     private final Channel channel;
     private final IntConsumer onRelease;
     private final List<Frame.Encoded> pendingFrames = new ArrayList<>();
+    private final List<Runnable> pendingCallbacks = new ArrayList<>();
     private int pendingBytes;
     private int retainedBytes;
 
@@ -20,6 +21,12 @@ final class FrameWriter {
     FrameWriter(Channel channel, IntConsumer onRelease) {
         this.channel = channel;
         this.onRelease = onRelease;
+    }
+
+    /** Runs {@code onCompletion} when {@code frame} has been sent or has failed. */
+    void writeFrame(Frame.Encoded frame, Runnable onCompletion) {
+        pendingCallbacks.add(onCompletion);
+        writeFrame(frame);
     }
 
     void writeFrame(Frame.Encoded frame) {
@@ -45,6 +52,8 @@ final class FrameWriter {
         List<Frame.Encoded> frames = List.copyOf(pendingFrames);
         int byteCount = pendingBytes;
         int releasedBytes = retainedBytes;
+        List<Runnable> callbacks = List.copyOf(pendingCallbacks);
+        pendingCallbacks.clear();
         pendingFrames.clear();
         pendingBytes = 0;
         retainedBytes = 0;
@@ -55,11 +64,13 @@ final class FrameWriter {
             }
             channel.writeAndFlush(buffer).addListener(write -> {
                 onRelease.accept(releasedBytes);
+                callbacks.forEach(Runnable::run);
                 if (!write.isSuccess()) {
                     closeChannel();
                 }
             });
         } catch (OutOfMemoryError e) {
+            callbacks.forEach(Runnable::run);
             channel.pipeline().fireExceptionCaught(e);
         }
     }

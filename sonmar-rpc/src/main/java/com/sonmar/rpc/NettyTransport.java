@@ -31,6 +31,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -55,6 +57,10 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
+    /** Unsent replies are in direct memory, whose default limit is the size of the heap. */
+    private final ReplyBudget replyBudget = new ReplyBudget(Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
+
+    private final AtomicBoolean isBudgetCheckScheduled = new AtomicBoolean();
     private final ChannelGroup serverChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private volatile IntSupplier logHash = () -> Frame.NO_LOG;
 
@@ -75,7 +81,8 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
                 .channel(NioServerSocketChannel.class)
                 .childHandler(createInitializer(channel -> {
                     serverChannels.add(channel);
-                    return new ServerConnection(channel, handlers, () -> logHash.getAsInt(), maxInFlightBytes);
+                    return new ServerConnection(
+                            channel, handlers, () -> logHash.getAsInt(), maxInFlightBytes, replyBudget);
                 }))
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
@@ -102,10 +109,23 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
 
     @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        checkState(
-                handlers.putIfAbsent(method.name(), new ServerConnection.Handler<>(method, handler)) == null,
-                "method %s already has a handler",
-                method.name());
+        addHandler(new ServerConnection.Handler<>(method, false, (request, _) -> handler.apply(request)));
+    }
+
+    @Override
+    public <Q, R> void registerWithReservation(
+            RpcMethod<Q, R> method, BiFunction<Q, ReplyReservation, CompletableFuture<R>> handler) {
+        addHandler(new ServerConnection.Handler<>(method, true, handler));
+        if (!isBudgetCheckScheduled.getAndSet(true)) {
+            long intervalNanos = ReplyBudget.CHECK_INTERVAL.toNanos();
+            var _ = eventLoops.scheduleWithFixedDelay(
+                    replyBudget::checkTimeouts, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void addHandler(ServerConnection.Handler<?, ?> handler) {
+        String methodName = handler.method().name();
+        checkState(handlers.putIfAbsent(methodName, handler) == null, "method %s already has a handler", methodName);
     }
 
     @Override

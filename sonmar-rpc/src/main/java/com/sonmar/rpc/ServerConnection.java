@@ -13,8 +13,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +32,16 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final IntSupplier logHash;
     private final Executor replyWriter = this::submitWrites;
     private final long maxInFlightBytes;
+    private final ReplyBudget.Account replyAccount;
     private long inFlightBytes;
 
-    record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
-        CompletableFuture<byte[]> handleRequest(byte[] payload) {
+    record Handler<Q, R>(
+            RpcMethod<Q, R> method,
+            boolean needsReservation,
+            BiFunction<Q, ReplyReservation, CompletableFuture<R>> function) {
+        CompletableFuture<byte[]> handleRequest(byte[] payload, ReplyReservation reservation) {
             try {
-                return function.apply(WireCodec.decode(payload, method.requestType()))
+                return function.apply(WireCodec.decode(payload, method.requestType()), reservation)
                         .thenApply(reply -> Frame.encodePayload(reply, method.replyType()));
             } catch (RuntimeException | StackOverflowError e) {
                 return CompletableFuture.failedFuture(e);
@@ -44,12 +49,18 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         }
     }
 
-    ServerConnection(Channel channel, Map<String, Handler<?, ?>> handlers, IntSupplier logHash, long maxInFlightBytes) {
+    ServerConnection(
+            Channel channel,
+            Map<String, Handler<?, ?>> handlers,
+            IntSupplier logHash,
+            long maxInFlightBytes,
+            ReplyBudget replyBudget) {
         this.channel = channel;
         writer = new FrameWriter(channel, byteCount -> addInFlightBytes(-byteCount));
         this.handlers = handlers;
         this.logHash = logHash;
         this.maxInFlightBytes = maxInFlightBytes;
+        replyAccount = replyBudget.createAccount(this::closeStalledChannel);
     }
 
     @Override
@@ -62,20 +73,38 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         Handler<?, ?> handler = handlers.get(methodName);
         if (handler == null) {
             Frame.Kind kind = request.kind() == Frame.Kind.PING ? Frame.Kind.PONG : Frame.Kind.UNKNOWN_METHOD;
-            sendReply(new Frame(kind, callId, "", Frame.NO_PAYLOAD), requestBytes);
+            sendReply(new Frame(kind, callId, "", Frame.NO_PAYLOAD), requestBytes, null);
             return;
         }
         int expectedHash = logHash.getAsInt();
         if (request.logHash() != expectedHash && request.logHash() != Frame.NO_LOG && expectedHash != Frame.NO_LOG) {
-            sendReply(new Frame(Frame.Kind.OTHER_LOG, callId, "", Frame.NO_PAYLOAD), requestBytes);
+            sendReply(new Frame(Frame.Kind.OTHER_LOG, callId, "", Frame.NO_PAYLOAD), requestBytes, null);
             return;
         }
-        handler.handleRequest(request.payload())
+        ReplyBudget.Reservation reservation = handler.needsReservation() ? replyAccount.createReservation() : null;
+        handler.handleRequest(request.payload(), reservation == null ? ReplyReservation.UNLIMITED : reservation)
                 .whenComplete((payload, failure) -> sendReply(
                         failure == null
                                 ? new Frame(Frame.Kind.REPLY, callId, "", payload)
                                 : new Frame(Frame.Kind.FAILURE, callId, "", encodeFailure(methodName, failure)),
-                        requestBytes));
+                        requestBytes,
+                        reservation));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        replyAccount.cancelWaiters();
+    }
+
+    private void closeStalledChannel() {
+        LOG.warn(
+                "Closing the connection from {}: it has received no reply for {} ms, and other replies need the memory",
+                channel.remoteAddress(),
+                ReplyBudget.STALL_TIMEOUT.toMillis());
+        // This skips the TLS handler, which would wait for the peer to receive its close_notify.
+        if (channel.pipeline().firstContext() instanceof ChannelHandlerContext context) {
+            context.close();
+        }
     }
 
     @Override
@@ -94,12 +123,17 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         return MessageCodec.encode(new Frame.Failure(exception.getState(), exception.getMessage()));
     }
 
-    private void sendReply(Frame reply, int requestBytes) {
+    private void sendReply(Frame reply, int requestBytes, ReplyBudget.@Nullable Reservation reservation) {
         Frame.Encoded encoded = reply.encode();
         int replyBytes = Frame.getRetainedBytes(reply.payload());
         Runnable write = () -> {
             addInFlightBytes(replyBytes - requestBytes);
-            writer.writeFrame(encoded);
+            if (reservation == null) {
+                writer.writeFrame(encoded);
+            } else {
+                reservation.markSending();
+                writer.writeFrame(encoded, reservation::releaseBytes);
+            }
         };
         if (channel.eventLoop().inEventLoop()) {
             write.run();

@@ -8,15 +8,20 @@ import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.LogKind;
+import com.sonmar.rpc.ReplyReservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads of committed entries: of sealed epochs on any node that has them, of the open one on its leader. */
@@ -34,26 +39,29 @@ public final class ShardReader {
     /** Bounds the time of a listing on the loop. */
     private static final int MAX_LISTED_ENTRY_COUNT = 4096;
 
+    private final EventLoop loop;
     private final EntryStore store;
     private int pendingBytes;
     private int pendingReadCount;
 
-    public ShardReader(EntryStore store) {
+    public ShardReader(EventLoop loop, EntryStore store) {
+        this.loop = loop;
         this.store = store;
     }
 
-    public CompletableFuture<ClientProtocol.ReadReply> read(Shard shard, ReadRequest request) {
+    public CompletableFuture<ClientProtocol.ReadReply> read(
+            Shard shard, ReadRequest request, ReplyReservation reservation) {
         ShardRecord record = shard.getRecord();
         long fromPosition = request.fromPosition();
         checkNotTrimmed(record, fromPosition);
         Optional<SealedEpoch> past = record.findSealedEpoch(fromPosition);
         if (past.isPresent()) {
-            return readRange(request, past.get().number(), past.get().endPosition());
+            return readRange(request, past.get().number(), past.get().endPosition(), reservation);
         }
         CommitTracker commits = shard.getLeader().getCommits();
         return commits.awaitCommit(fromPosition + 1, request.maxWait())
                 .thenCompose(_ -> fromPosition < commits.getCommittedEnd()
-                        ? readRange(request, record.epoch().number(), commits.getCommittedEnd())
+                        ? readRange(request, record.epoch().number(), commits.getCommittedEnd(), reservation)
                         : CompletableFuture.completedFuture(new ClientProtocol.ReadReply(List.of(), fromPosition)));
     }
 
@@ -95,13 +103,20 @@ public final class ShardReader {
     /** Returns whatever this node has, committed or not, for a node that knows the end up to which it counts. */
     public CompletableFuture<PeerProtocol.FetchReply> fetch(PeerProtocol.Fetch request) {
         EntryKey firstKey = new EntryKey(request.kind(), request.shard(), request.epoch(), request.fromPosition());
-        return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES, null)
+        // The caller's FetchQueue bounds these replies, so that backfills and seals never wait for readers.
+        return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES, null, ReplyReservation.UNLIMITED)
                 .thenApply(PeerProtocol.FetchReply::new);
     }
 
-    private CompletableFuture<ClientProtocol.ReadReply> readRange(ReadRequest request, long epoch, long endPosition) {
+    private CompletableFuture<ClientProtocol.ReadReply> readRange(
+            ReadRequest request, long epoch, long endPosition, ReplyReservation reservation) {
         EntryKey firstKey = new EntryKey(LogKind.ENTRIES, request.shard(), epoch, request.fromPosition());
-        return readEntries(firstKey, endPosition, Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES), request.tableId())
+        return readEntries(
+                        firstKey,
+                        endPosition,
+                        Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES),
+                        request.tableId(),
+                        reservation)
                 .thenApply(entries -> {
                     if (entries.isEmpty()) {
                         throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no copy of %s", firstKey);
@@ -127,7 +142,7 @@ public final class ShardReader {
     }
 
     private CompletableFuture<List<byte[]>> readEntries(
-            EntryKey firstKey, long endPosition, int maxBytes, @Nullable Long tableId) {
+            EntryKey firstKey, long endPosition, int maxBytes, @Nullable Long tableId, ReplyReservation reservation) {
         EpochLog log = store.findLog(firstKey);
         if (log == null) {
             return CompletableFuture.completedFuture(List.of());
@@ -139,11 +154,21 @@ public final class ShardReader {
         pendingBytes += readBytes;
         pendingReadCount++;
         CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
-        log.readEntries(firstKey.position(), endPosition, readBytes, tableId, entries -> {
+        AtomicReference<@Nullable CompletableFuture<?>> pendingGrant = new AtomicReference<>();
+        LongPredicate admission = byteCount -> {
+            CompletableFuture<?> grant = reservation.reserveBytes(byteCount);
+            boolean isGranted = grant.state() == Future.State.SUCCESS;
+            pendingGrant.set(isGranted ? null : grant);
+            return isGranted;
+        };
+        log.readEntries(firstKey.position(), endPosition, readBytes, tableId, admission, entries -> {
             pendingBytes -= readBytes;
             pendingReadCount--;
             result.complete(entries);
         });
-        return result;
+        // A waiting read holds no entries and is not pending. It starts again, because the log may change meanwhile.
+        return result.thenCompose(entries -> pendingGrant.get() instanceof CompletableFuture<?> grant
+                ? grant.thenComposeAsync(_ -> readEntries(firstKey, endPosition, readBytes, tableId, reservation), loop)
+                : result);
     }
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,24 +173,29 @@ public final class EpochLog {
      * missing entry, so there may be none.
      */
     public void readEntries(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
-        readEntries(fromPosition, endPosition, maxBytes, null, callback);
+        readEntries(fromPosition, endPosition, maxBytes, null, _ -> true, callback);
     }
 
-    /** Unless {@code tableId} is null, an empty array may replace an entry of another table, which is then not read. */
+    /**
+     * Unless {@code tableId} is null, an empty array may replace an entry of another table, which is then not read.
+     * {@code admission} gets the entries' total size before they are read. If it returns false, {@code callback} gets none.
+     */
     public void readEntries(
             long fromPosition,
             long endPosition,
             int maxBytes,
             @Nullable Long tableId,
+            LongPredicate admission,
             Consumer<List<byte[]>> callback) {
         Map<EntryKey, byte[]> entries = new HashMap<>();
         Map<EntryKey, EntryLocation> locations = new LinkedHashMap<>();
         long byteCount = 0;
-        for (long position = fromPosition; position < endPosition && byteCount < maxBytes; position++) {
+        long skippedBytes = 0;
+        for (long position = fromPosition; position < endPosition && byteCount + skippedBytes < maxBytes; position++) {
             EntryKey key = toKey(position);
             if (tableId != null && index.hasOtherTable(position, tableId)) {
                 entries.put(key, SKIPPED_ENTRY);
-                byteCount += SKIPPED_ENTRY_BYTES;
+                skippedBytes += SKIPPED_ENTRY_BYTES;
                 continue;
             }
             byte[] entry = findInMemory(position);
@@ -202,11 +208,16 @@ public final class EpochLog {
                 byteCount += location.entryBytes();
             } else if (position == fromPosition && index.findUnverifiedSegment(position) instanceof Integer segmentId) {
                 wal.runAfterVerification(
-                        segmentId, () -> readEntries(fromPosition, endPosition, maxBytes, tableId, callback));
+                        segmentId,
+                        () -> readEntries(fromPosition, endPosition, maxBytes, tableId, admission, callback));
                 return;
             } else {
                 break;
             }
+        }
+        if (!admission.test(byteCount)) {
+            callback.accept(List.of());
+            return;
         }
         if (locations.isEmpty()) {
             callback.accept(listEntries(fromPosition, entries));
