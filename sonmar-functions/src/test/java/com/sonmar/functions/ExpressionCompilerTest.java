@@ -174,6 +174,20 @@ class ExpressionCompilerTest {
         assertThat(Thread.interrupted()).isTrue();
     }
 
+    /** The comparison is quadratic, and holds memory that other queries wait for. */
+    @Test
+    void cancelsJsonbContainmentOnInterrupt() {
+        Expression array = new ColumnReference(0, DataType.JSONB);
+        Evaluator containment = ExpressionCompiler.compile(createCall("@>", array, array), CONTEXT);
+        Batch batch = Batch.of(new BytesVector("[1, 2]".getBytes(StandardCharsets.UTF_8), new int[] {0, 6}, null, 1));
+        Thread.currentThread().interrupt();
+        try {
+            assertState(() -> containment.evaluate(batch), SqlState.QUERY_CANCELED);
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+    }
+
     @Test
     void refusesWhatItCannotHoldOrCompute() {
         assertState(() -> FORMAT.parse(DataType.DATE, "01/02/2024"), SqlState.INVALID_DATETIME_FORMAT);

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ final class JsonbEditFunctions {
 
     static void register(FunctionRegistry registry) {
         define(registry, "||", List.of(JSONB, JSONB), (tree, row) -> concatenateTrees(tree, readTree(row, 1)));
-        define(registry, "-", List.of(JSONB, TEXT), (tree, row) -> removeKeys(tree, List.of(row.getText(1))));
+        define(registry, "-", List.of(JSONB, TEXT), (tree, row) -> removeKeys(tree, Set.of(row.getText(1))));
         define(registry, "-", List.of(JSONB, PATH), (tree, row) -> removeKeys(tree, row.getNonNullTexts(1)));
         define(registry, "-", List.of(JSONB, INTEGER), (tree, row) -> {
             if (!(tree instanceof List<?>)) {
@@ -102,7 +103,7 @@ final class JsonbEditFunctions {
                 .toList();
     }
 
-    private static Object removeKeys(Object tree, List<String> keys) {
+    private static Object removeKeys(Object tree, Set<String> keys) {
         Collection<?> candidates =
                 checkContainer(tree) instanceof Map<?, ?> members ? members.keySet() : (List<?>) tree;
         candidates.removeIf(candidate -> candidate instanceof String key && keys.contains(key));

@@ -6,6 +6,7 @@ import static com.sonmar.common.type.DataType.JSONB;
 import static com.sonmar.common.type.DataType.TEXT;
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.Jsonb;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that test or describe a JSON value. */
@@ -34,8 +36,7 @@ final class JsonbFunctions {
         List<DataType> keyListParameters = List.of(JSONB, DataType.ofArray(TEXT));
         registry.defineBoxed(
                 "?|", keyListParameters, BOOLEAN, row -> !Collections.disjoint(getKeys(row), row.getNonNullTexts(1)));
-        registry.defineBoxed(
-                "?&", keyListParameters, BOOLEAN, row -> getKeys(row).containsAll(row.getNonNullTexts(1)));
+        registry.defineBoxed("?&", keyListParameters, BOOLEAN, row -> hasAllKeys(getKeys(row), row.getNonNullTexts(1)));
         for (DataType type : List.of(DataType.JSON, JSONB)) {
             registry.defineBoxed(type + "_typeof", List.of(type), TEXT, row -> Jsonb.getTypeName(readTree(row, 0)));
             registry.defineBoxed(type + "_array_length", List.of(type), INTEGER, row -> {
@@ -55,6 +56,12 @@ final class JsonbFunctions {
         return tree instanceof Map<?, ?> members ? members.keySet() : toElements(tree);
     }
 
+    private static boolean hasAllKeys(Collection<?> candidates, Set<String> keys) {
+        return candidates instanceof Set<?>
+                ? candidates.containsAll(keys)
+                : candidates.stream().filter(keys::contains).distinct().count() == keys.size();
+    }
+
     /** The tree may be used until {@code row} moves. */
     static Object readTree(Row row, int argument) {
         JsonbMemory memory = row.reserveJsonText(argument, argument + 1);
@@ -72,6 +79,8 @@ final class JsonbFunctions {
     }
 
     private static boolean contains(@Nullable Object container, @Nullable Object part) {
+        // The comparison of two arrays is quadratic, and other queries may wait for the memory of their trees.
+        Futures.checkInterrupted();
         return switch (part) {
             case Map<?, ?> members ->
                 container instanceof Map<?, ?> all

@@ -11,8 +11,11 @@ import com.sonmar.common.type.Interval;
 import com.sonmar.functions.format.JsonbMemory;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The arguments of a call in the current row. The typed accessors require a non-null value. */
@@ -101,10 +104,10 @@ final class Row implements AutoCloseable {
     }
 
     /** Returns the elements of a text array that are not null. */
-    List<String> getNonNullTexts(int argument) {
+    Set<String> getNonNullTexts(int argument) {
         return getList(argument).stream()
                 .filter(Objects::nonNull)
                 .map(Object::toString)
-                .toList();
+                .collect(Collectors.toCollection(HashSet::new));
     }
 }
