@@ -7,6 +7,7 @@
 - **Fix:**
   - A commit adds up the retained versions, and fails with `53200` beyond a part of the smallest metadata heap: 4/16 for DDL above 16 KiB, 5/16 for other DDL,
     6/16 for tiering, and 7/16 for a drop's locks and revocations. A removal always passes, and expiry needs no commit. The compare-and-set on the version makes the sum exact.
+  - These limits [were changed](bug-full-catalog-never-expires.md), because they could stop expiry.
   - Views, comments and distinct columns count at least half of their decoded size, which gateways, workers and tiering nodes hold.
   - A transaction with writes checks before it sends them.
   - The cache of transactions holds 4 MiB, that of replies is off, and versions are read in batches.

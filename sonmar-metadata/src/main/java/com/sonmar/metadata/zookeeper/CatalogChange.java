@@ -60,11 +60,13 @@ record CatalogChange(long commitId, long contentVersion, CatalogEdit edit) {
         return retainedBytes != null ? retainedBytes : recordRetainedBytes(Znodes.encodeCompressed(this).length);
     }
 
+    /** Versions share no text of a view or comment, however well it compresses. */
+    boolean hasUnsharedObject() {
+        return edit.object() != null && !(edit.object() instanceof CatalogObject.IdleTables);
+    }
+
     private int recordRetainedBytes(int storedBytes) {
-        // Versions share no text of a view or comment, however well it compresses.
-        int decodedBytes = edit.object() == null || edit.object() instanceof CatalogObject.IdleTables
-                ? 0
-                : MessageCodec.encode(this).length;
+        int decodedBytes = hasUnsharedObject() ? MessageCodec.encode(this).length : 0;
         int retainedBytes = ZNODE_BYTES + Math.max(storedBytes, decodedBytes / DECODED_BYTES_PER_RETAINED_BYTE);
         RETAINED_BYTES.put(this, retainedBytes);
         return retainedBytes;

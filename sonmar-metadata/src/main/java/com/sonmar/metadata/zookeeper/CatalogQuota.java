@@ -2,15 +2,16 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +21,8 @@ import org.apache.zookeeper.ZooKeeper;
 
 /**
  * Bounds the retained catalog versions by the metadata servers' heap. The less a change can wait, the higher its limit, so that large
- * definitions leave room for small ones, and both for tiering and {@code DROP}. Expiry needs no change, and always frees room.
+ * definitions leave room for small ones, and both for tiering. What frees room or withdraws access has no limit: expiry itself needs
+ * a barrier to end an abandoned pin.
  *
  * @param heapBytes the smallest heap of a metadata server; may block
  */
@@ -33,17 +35,24 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
     /** The heap of a decoded column besides its name. */
     private static final long COLUMN_BYTES = 96;
 
-    /** The kinds of change, each with its limit in sixteenths of the heap. */
+    /** The heap of a server besides the catalog, unless that is more than a third. */
+    private static final long RESERVED_HEAP_BYTES = 32 << 20;
+
+    /** The kinds of change that have limits. */
     private enum Priority {
-        LARGE_DDL(4),
-        SMALL_DDL(5),
-        TIERING(6),
-        REMOVAL(7);
+        LARGE_DDL(6, 4),
+        SMALL_DDL(7, 5),
+        TIERING(8, 0);
 
-        private final int heapSixteenths;
+        /** The limit of all versions, in eighths of the capacity. */
+        private final int capacityEighths;
 
-        Priority(int heapSixteenths) {
-            this.heapSixteenths = heapSixteenths;
+        /** The limit of what readers hold decoded, in sixteenths of the heap. Tiering adds nothing to that. */
+        private final int definitionHeapSixteenths;
+
+        Priority(int capacityEighths, int definitionHeapSixteenths) {
+            this.capacityEighths = capacityEighths;
+            this.definitionHeapSixteenths = definitionHeapSixteenths;
         }
     }
 
@@ -67,54 +76,73 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
     private Optional<SonmarException> findRefusal(
             CatalogHistory history, List<CatalogChange> changes, boolean isTiering) {
         Catalog latest = history.getLatest();
-        List<CatalogEdit> edits = changes.stream().map(CatalogChange::edit).toList();
-        boolean removesId = edits.stream().anyMatch(edit -> isRemoval(edit) && edit.id() != CatalogEdit.NONE.id());
-        if (removesId && edits.stream().allMatch(CatalogQuota::isRemoval)) {
-            // Each ID is removed once, so these are bounded by the changes that were admitted.
+        if (changes.stream().allMatch(change -> isExempt(change.edit(), latest))) {
             return Optional.empty();
         }
         long addedBytes = sumRetainedBytes(changes);
-        long addedColumnBytes = estimateColumnBytes(changes);
-        Priority priority =
-                Math.max(addedBytes, addedColumnBytes) <= MAX_SMALL_DDL_BYTES ? Priority.SMALL_DDL : Priority.LARGE_DDL;
-        if (isTiering || edits.equals(List.of(CatalogEdit.NONE))) {
-            priority = Priority.TIERING;
-        } else if (edits.stream().allMatch(edit -> isPartOfDrop(edit, removesId))) {
-            priority = Priority.REMOVAL;
+        Iterable<CatalogChange> allChanges =
+                Iterables.concat(history.getChanges().values(), changes);
+        long totalBytes = sumRetainedBytes(allChanges);
+        Priority priority = Priority.TIERING;
+        long definitionBytes = 0;
+        if (!isTiering) {
+            long addedColumnBytes = estimateColumnBytes(changes);
+            priority = Math.max(addedBytes, addedColumnBytes) <= MAX_SMALL_DDL_BYTES
+                    ? Priority.SMALL_DDL
+                    : Priority.LARGE_DDL;
+            definitionBytes = Math.max(
+                    sumRetainedBytes(Iterables.filter(allChanges, CatalogChange::hasUnsharedObject)),
+                    addedColumnBytes > 0 ? estimateColumnBytes(allChanges) : 0);
         }
-        long totalBytes = addedBytes + sumRetainedBytes(history.getChanges().values());
-        if (!isTiering && addedColumnBytes > 0) {
-            totalBytes = Math.max(
-                    totalBytes,
-                    estimateColumnBytes(Iterables.concat(history.getChanges().values(), changes)));
-        }
-        if (totalBytes <= UNCHECKED_BYTES) {
+        if (Math.max(totalBytes, definitionBytes) <= UNCHECKED_BYTES) {
             return Optional.empty();
         }
-        long limitBytes = heapBytes.getAsLong() / 16 * priority.heapSixteenths;
-        if (totalBytes <= limitBytes) {
+        long minHeapBytes = heapBytes.getAsLong();
+        long totalLimitBytes = computeCapacityBytes(minHeapBytes) / 8 * priority.capacityEighths;
+        long definitionLimitBytes = minHeapBytes / 16 * priority.definitionHeapSixteenths;
+        boolean fitsTotalLimit = totalBytes <= totalLimitBytes;
+        if (fitsTotalLimit && definitionBytes <= definitionLimitBytes) {
             return Optional.empty();
         }
         return Optional.of(SqlState.OUT_OF_MEMORY.toException(
                 "the catalog is full: with this change of %d bytes, its definitions and its last %d versions would take %d bytes of"
                         + " a metadata node's heap, and the limit for such a change is %d bytes; retry after old versions have"
                         + " expired (cut.retention), drop unused tables, views or saved cuts, or give the metadata nodes more heap",
-                addedBytes, latest.getVersion() - history.getHorizon(), totalBytes, limitBytes));
+                addedBytes,
+                latest.getVersion() - history.getHorizon(),
+                fitsTotalLimit ? definitionBytes : totalBytes,
+                fitsTotalLimit ? definitionLimitBytes : totalLimitBytes));
     }
 
-    private static boolean isRemoval(CatalogEdit edit) {
-        return edit.entry() == null && edit.object() == null;
+    /** The versions must fit the old generation, two thirds of the heap: a server that loads more does not start. */
+    private static long computeCapacityBytes(long minHeapBytes) {
+        return (minHeapBytes - Math.min(RESERVED_HEAP_BYTES, minHeapBytes / 3)) / 3 * 2;
     }
 
-    /** A drop may first lock its table, and revokes the grants on it. */
-    private static boolean isPartOfDrop(CatalogEdit edit, boolean removesId) {
-        return isRemoval(edit)
-                || edit.object() instanceof CatalogObject.WriteLock
-                || (removesId && edit.object() instanceof CatalogObject.Account);
+    /** Accepts a barrier's version, a removal, the lock that may precede a drop, and a change of an account that adds no grant. */
+    private static boolean isExempt(CatalogEdit edit, Catalog latest) {
+        return switch (edit.object()) {
+            case null -> edit.entry() == null;
+            case CatalogObject.WriteLock _ -> true;
+            case Account account ->
+                latest.findAccount(account.name())
+                        .map(previous -> hasAllGrants(previous, account))
+                        .orElseGet(() -> account.name().equals(Account.PUBLIC_NAME)
+                                && account.grants().isEmpty());
+            default -> false;
+        };
     }
 
-    private static long sumRetainedBytes(Collection<CatalogChange> changes) {
-        return changes.stream().mapToLong(CatalogChange::getRetainedBytes).sum();
+    private static boolean hasAllGrants(Account account, Account other) {
+        return other.grants().entrySet().stream()
+                .allMatch(grant -> grant.getValue().stream()
+                        .allMatch(privilege -> account.hasPrivilege(grant.getKey(), privilege)));
+    }
+
+    private static long sumRetainedBytes(Iterable<CatalogChange> changes) {
+        return Streams.stream(changes)
+                .mapToLong(CatalogChange::getRetainedBytes)
+                .sum();
     }
 
     /** Columns compress well, but every reader of the catalog holds each distinct one decoded. Returns what they count. */

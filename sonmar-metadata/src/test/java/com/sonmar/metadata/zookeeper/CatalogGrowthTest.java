@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.CatalogEdit;
@@ -18,9 +20,12 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.metadata.WriteLocks;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.Op;
@@ -149,6 +154,61 @@ class CatalogGrowthTest extends SingleServerTest {
         expiry.readHistory().forEach(expiry::removeExpired);
         largeChange.run();
         tiering.run();
+    }
+
+    @Test
+    void admitsBarriersDropsAndRevocationsAboveEveryLimit() {
+        ZooKeeperMetadataClient client = ensemble.connect("gateway");
+        CatalogStore unbounded = client.getCatalogStore();
+        long tableId = createTable(client, "events");
+        Account reader = new Account(tableId + 1, "reader", "old", false, Map.of(tableId, Set.of(Privilege.READ)));
+        storeObject(unbounded, reader);
+        for (int index = 0; index < 45; index++) {
+            unbounded.editCatalog(_ -> List.of(createComment(tableId, 400_000)));
+        }
+        CatalogStore store = new ZooKeeperCatalogStore(client.getSession(), () -> HEAP_BYTES);
+        long version = store.readLatest().getVersion();
+
+        store.addContentVersion();
+        storeObject(store, new Account(reader.id(), "reader", "new", false, reader.grants()));
+        storeObject(store, new Account(reader.id(), "reader", "new", false, Map.of()));
+        storeObject(store, new Account(version + 4, Account.PUBLIC_NAME, null, false, Map.of()));
+        WriteLocks locks = new WriteLocks(store);
+        List<CatalogObject.WriteLock> held =
+                List.copyOf(locks.addLocks(List.of(tableId)).getWriteLocks());
+        store.dropTable(tableId);
+        locks.removeLocks(held);
+        locks.removeLocks(held);
+
+        assertThat(store.readLatest().getVersion()).isEqualTo(version + 8);
+        assertThat(repeatUntilRefused(store, () -> storeObject(store, reader))).isZero();
+        Account writer = new Account(version + 9, "writer", null, false, Map.of());
+        assertThat(repeatUntilRefused(store, () -> storeObject(store, writer))).isZero();
+    }
+
+    /** The versions of many tiering tables take 7/16 of the heap, which is above the limit of definitions. */
+    @Test
+    void tieringAndDdlContinueBesideManyTableVersions() {
+        ZooKeeperMetadataClient client = ensemble.connect("tiering");
+        CatalogStore store = new ZooKeeperCatalogStore(client.getSession(), () -> 160L << 20);
+        TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
+        long tableId = createTable(client, "events");
+        // Base64 of random bytes is stored in at least as many bytes, so that few versions suffice.
+        byte[] bytes = new byte[320 << 10];
+        new Random(1).nextBytes(bytes);
+        ArchivePointer pointer = new ArchivePointer(Base64.getEncoder().encodeToString(bytes), 1, "offsets");
+
+        for (int index = 0; index < 220; index++) {
+            assertThat(store.commitArchive(tableId, _ -> true, index == 0 ? null : pointer, pointer, lease, false))
+                    .isInstanceOf(CommitOutcome.Committed.class);
+        }
+
+        assertThat(store.editCatalog(_ -> List.of(createComment(tableId, 100))).getComments(tableId))
+                .hasSize(1);
+    }
+
+    private static void storeObject(CatalogStore store, CatalogObject object) {
+        store.editCatalog(_ -> List.of(CatalogEdit.forObject(object)));
     }
 
     /** These tables take little room in ZooKeeper, and far more in each reader. */
