@@ -31,7 +31,7 @@ Evaluating the other writes at the first attempt's cut was rejected: a second co
 Four patches tried to prove particular retries with `TRUNCATE`, `DROP TABLE` or `DROP COLUMN` harmless, and each proof had a gap: a work table, an empty result, a renamed column.
 A retried copy with such DDL is now refused, unless it only reloads its target. The cost is that harmless retries are refused too, so the error tells whether the write is complete.
 
-`DestructiveRetryGuard` checks each commit. A message or pipeline [commits its DDL with its writes](bug-failed-message-keeps-truncate.md), unless a statement needs an earlier commit, so `MessageRetryCheck` also looks up a message's keys before it runs. Separate messages
+`DestructiveRetryGuard` checks each commit. A message [commits its DDL statement by statement](bug-failed-message-keeps-truncate.md), so `MessageRetryCheck` also looks up its keys before the first one runs. Separate messages and pipelines
 show a key only after their earlier DDL has committed. If that has truncated the copy's target, a refusal would leave it empty, so the copy runs under `CopiedTableGuard`.
 
 ## What cannot be told apart

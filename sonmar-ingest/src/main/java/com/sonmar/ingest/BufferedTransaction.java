@@ -68,12 +68,6 @@ final class BufferedTransaction implements WriteTransaction {
     private boolean isCommitted;
     private boolean isPreview;
 
-    /** See {@link #addPreview}; empty unless {@code isPreview}. */
-    private Set<Long> truncatedTableIds = Set.of();
-
-    /** The row counts of appended writes that no commit has returned yet. */
-    private final List<Long> appendedRowCounts = new ArrayList<>();
-
     /** Whether a retry has skipped writes. That decision has seen all stages, so no stage repeats it. */
     private boolean hasSkippedWrites;
 
@@ -111,7 +105,6 @@ final class BufferedTransaction implements WriteTransaction {
         usable = false;
         CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
         cut.setTransactionCut(transactionCut);
-        cut.setTruncatedTableIds(truncatedTableIds);
         recordLayout(options);
         if (options.idempotencyKey() != null) {
             outcome.getNameGuard().recordIdempotentWrite(context.cuts().getCatalog(), command.table());
@@ -156,16 +149,14 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
-    public long addPreview(WriteCommand command, WriteOptions options, Set<Long> truncatedTableIds) {
+    public long addPreview(WriteCommand command, WriteOptions options) {
         // The writes that it reads must get no further rows.
         createSavepoint();
         isPreview = true;
-        this.truncatedTableIds = truncatedTableIds;
         try {
             return add(command, options);
         } finally {
             isPreview = false;
-            this.truncatedTableIds = Set.of();
         }
     }
 
@@ -301,25 +292,23 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public List<Long> commit() {
-        appendWrites(getCountChange(false), writes.size(), false);
-        return finishCommit();
+        return finishCommit(appendWrites(getCountChange(false), writes.size(), false));
     }
 
     @Override
     public List<Long> commitReportedCounts() {
-        appendWrites(getCountChange(true), writes.size(), false);
-        return finishCommit();
+        return finishCommit(appendWrites(getCountChange(true), writes.size(), false));
     }
 
     @Override
-    public void commitUpTo(int savepoint, boolean hasReportedCounts) {
-        appendWrites(getCountChange(hasReportedCounts), savepoint, true);
+    public void commitUpTo(int savepoint) {
+        appendWrites(getCountChange(true), savepoint, true);
         usable = true;
     }
 
     @Override
     public List<Long> commitStage(boolean hasReportedCounts) {
-        appendWrites(getCountChange(hasReportedCounts), writes.size(), false);
+        List<Long> rowCounts = appendWrites(getCountChange(hasReportedCounts), writes.size(), false);
         coverageByTableId.values().forEach(KeyCoverage::forgetRolledBackKeys);
         storedTableIds.addAll(rowsByTableId.keySet());
         rowsByTableId.clear();
@@ -327,7 +316,7 @@ final class BufferedTransaction implements WriteTransaction {
         createSavepoint();
         hasStartedCommit = false;
         usable = true;
-        return takeRowCounts();
+        return rowCounts;
     }
 
     @Override
@@ -353,24 +342,18 @@ final class BufferedTransaction implements WriteTransaction {
         return hasReportedCounts ? BufferedWrite.CountChange.FAIL : BufferedWrite.CountChange.ACCEPT;
     }
 
-    private List<Long> finishCommit() {
+    private List<Long> finishCommit(List<Long> rowCounts) {
         try {
             coverageByTableId.values().forEach(KeyCoverage::recordCommit);
         } catch (RuntimeException e) {
             throw outcome.translateFailure(e);
         }
         isCommitted = true;
-        return takeRowCounts();
-    }
-
-    private List<Long> takeRowCounts() {
-        List<Long> rowCounts = List.copyOf(appendedRowCounts);
-        appendedRowCounts.clear();
         return rowCounts;
     }
 
     /** Appends the remaining writes before {@code endIndex}. {@code isPartial} tells that the commit has further steps. */
-    private void appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
+    private List<Long> appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
         if (!hasStartedCommit && !hasSkippedWrites) {
@@ -381,11 +364,13 @@ final class BufferedTransaction implements WriteTransaction {
                 hasStartedCommit = true;
                 startCommit(countChange, isPartial);
             }
+            List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : ConditionalRun.mergeWrites(writes.subList(appendedWriteCount, endIndex))) {
                 followingWriteGuard.claimWrite(write);
-                appendedRowCounts.addAll(write.append(countChange));
+                rowCounts.addAll(write.append(countChange));
             }
             appendedWriteCount = endIndex;
+            return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
         }
@@ -488,10 +473,9 @@ final class BufferedTransaction implements WriteTransaction {
 
     private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
         TableDefinition table = command.table();
-        RegisteredWrites registered =
-                new RegisteredWrites(context, permit, memory, outcome, sourceTableIds.contains(table.id()));
         if (isPreview) {
-            if (registered.needsOverlay(command, options, key, cut, !truncatedTableIds.isEmpty())) {
+            // A retry needs no buffered rows, since it reads its first attempt's cut.
+            if (new IdempotentRequest(context.log(), table, key).findRegistration() == null) {
                 return addOverlaidCommand(command, cut);
             }
         } else if (!(command instanceof WriteCommand.Load)) {
@@ -503,8 +487,9 @@ final class BufferedTransaction implements WriteTransaction {
                         table.name());
             }
         }
-        RegisteredWrite write = registered.evaluateCommand(
-                command, options, key, cut, getCoverage(table).digestPrecedingWrites());
+        RegisteredWrite write = new RegisteredWrites(
+                        context, permit, memory, outcome, sourceTableIds.contains(table.id()))
+                .evaluateCommand(command, options, key, cut, getCoverage(table).digestPrecedingWrites());
         if (write.skipsPrecedingWrites() && hasWrites(table.id())) {
             skippedRows.put(writes.size(), requireNonNull(rowsByTableId.remove(table.id())));
         } else if (!isWritten(table) && !command.readsTargetRows()) {

@@ -15,7 +15,6 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.union.Cut;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ final class CutEvaluator implements AutoCloseable {
     private final @Nullable String userName;
     private final RowListEvaluator rowLists;
     private @Nullable Supplier<PinnedCut> transactionCut;
-    private Set<Long> truncatedTableIds = Set.of();
     private @Nullable Cut cut;
     private @Nullable PinnedCut pinnedCut;
 
@@ -58,11 +56,6 @@ final class CutEvaluator implements AutoCloseable {
     /** Replaces the fresh cut by one that the session keeps pinned until the transaction ends. */
     void setTransactionCut(@Nullable Supplier<PinnedCut> supplier) {
         transactionCut = supplier;
-    }
-
-    /** Hides the stored rows of the tables with {@code tableIds}. */
-    void setTruncatedTableIds(Set<Long> tableIds) {
-        truncatedTableIds = tableIds;
     }
 
     boolean isTransactionCut() {
@@ -123,7 +116,7 @@ final class CutEvaluator implements AutoCloseable {
             evaluateRowList(plan, consumer);
             return;
         }
-        PlanNode readable = transactionCut == null && truncatedTableIds.isEmpty() ? plan : adaptScans(plan);
+        PlanNode readable = transactionCut == null ? plan : adaptScans(plan);
         try (BatchStream batches =
                 context.queries().run(readable, getPinnedCut(), new QueryOptions(userName, timeZone, false))) {
             for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
@@ -159,11 +152,10 @@ final class CutEvaluator implements AutoCloseable {
         return pinnedCut;
     }
 
-    /** A table's ID is the catalog version that created it. One that is newer than the transaction's cut is empty there, like a truncated one. */
+    /** A table's ID is the catalog version that created it. One that is newer than the transaction's cut is empty there. */
     private boolean existsAtCut(TableDefinition scanned) {
-        return !truncatedTableIds.contains(scanned.id())
-                && (transactionCut == null
-                        || scanned.id() <= getPinnedCut().getCatalog().getVersion());
+        return transactionCut == null
+                || scanned.id() <= getPinnedCut().getCatalog().getVersion();
     }
 
     private void checkLayout(TableDefinition planned) {

@@ -446,19 +446,16 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
         if (earlier == null) {
             return Remainder.ofAllParts(source.evaluateFirstAttempt(), false);
         }
-        checkSameRequest(source, earlier, getClientKey());
+        if (!source.isRetryOf(earlier)) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "idempotency key \"%s\" was already used for a different write to this table",
+                    request.getClientKey());
+        }
         outcome.markRetry();
         try {
             return evaluateRetry(earlier);
         } catch (SonmarException e) {
             throw outcome.translateFailure(e);
-        }
-    }
-
-    static void checkSameRequest(RepeatableSource source, KeyRegistration earlier, String clientKey) {
-        if (!source.isRetryOf(earlier)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "idempotency key \"%s\" was already used for a different write to this table", clientKey);
         }
     }
 

@@ -53,20 +53,6 @@ record RegisteredWrites(
                 context, table, request, source, earlier, precedingChanges, options.catalogVersion(), outcome);
     }
 
-    /** Returns whether a preview must read the buffered rows. A retry reads its first attempt's cut, unless its target is truncated. */
-    boolean needsOverlay(
-            WriteCommand command, WriteOptions options, String key, CutEvaluator cut, boolean readsTruncatedTable) {
-        IdempotentRequest request = new IdempotentRequest(context.log(), command.table(), key);
-        KeyRegistration earlier = request.findRegistration();
-        if (earlier != null && readsTruncatedTable) {
-            RegisteredWrite.checkSameRequest(
-                    new RepeatableStatement(context, command, options, request, cut, isTableCopied, memory, outcome),
-                    earlier,
-                    key);
-        }
-        return earlier == null || readsTruncatedTable;
-    }
-
     private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {
         TableDefinition table = load.table();
         HashingInputStream input = new HashingInputStream(Hashing.sha256(), load.input());

@@ -6,8 +6,8 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.format.InputFormat;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A command that a transaction evaluates twice. A load's input is recorded while it is read for the first time. */
@@ -31,19 +31,11 @@ public final class RetainedCommand {
         return command;
     }
 
-    /** Returns the command for the second evaluation, after the first one has succeeded. {@code tableMapper} replaces each of its tables. */
-    public WriteCommand replayCommand(UnaryOperator<TableDefinition> tableMapper) {
-        TableDefinition table = tableMapper.apply(command.table());
-        UnaryOperator<PlanNode> planMapper = plan -> StatementRows.replaceScans(
-                plan, false, scan -> new PlanNode.Scan(tableMapper.apply(scan.table()), scan.columns()));
-        return switch (command) {
-            case WriteCommand.Load load ->
-                new WriteCommand.Load(table, load.format(), ((RecordedInput) load.input()).replayInput());
-            case WriteCommand.Insert insert ->
-                new WriteCommand.Insert(table, planMapper.apply(insert.source()), insert.onConflict());
-            case WriteCommand.Update update -> new WriteCommand.Update(table, planMapper.apply(update.source()));
-            case WriteCommand.Delete delete -> new WriteCommand.Delete(table, planMapper.apply(delete.source()));
-        };
+    /** Returns the command for the second evaluation, after the first one has succeeded. */
+    public WriteCommand replayCommand() {
+        return command instanceof WriteCommand.Load(TableDefinition table, InputFormat format, RecordedInput input)
+                ? new WriteCommand.Load(table, format, input.replayInput())
+                : command;
     }
 
     private static long estimatePlanBytes(PlanNode plan) {

@@ -50,17 +50,4 @@ public record WriteOptions(
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {
         this(timeZone, idempotencyKey, null);
     }
-
-    /** Returns these options after the DDL before the write is committed, as {@code committedVersion} of the catalog. */
-    public WriteOptions withCommittedCatalog(long committedVersion) {
-        Statement committed = statement == null || statement.truncation() != Truncation.PENDING
-                ? statement
-                : new Statement(
-                        statement.digest(),
-                        statement.version2Text(),
-                        Truncation.COMMITTED,
-                        statement.deleteDigest(),
-                        statement.hasEarlierLayout());
-        return new WriteOptions(timeZone, idempotencyKey, userName, committed, committedVersion);
-    }
 }

@@ -28,10 +28,8 @@ public interface WriteTransaction extends AutoCloseable {
     /**
      * Like {@link #add}, for a write whose scans all see the buffered rows.
      * A conflict could change those rows, so the write must be rolled back before the commit.
-     *
-     * @param truncatedTableIds the tables whose stored rows an uncommitted TRUNCATE hides
      */
-    long addPreview(WriteCommand command, WriteOptions options, Set<Long> truncatedTableIds);
+    long addPreview(WriteCommand command, WriteOptions options);
 
     /** Returns a form of {@code command} that can be added twice. It counts towards the transaction's memory until the end. */
     RetainedCommand retainCommand(WriteCommand command);
@@ -104,8 +102,8 @@ public interface WriteTransaction extends AutoCloseable {
      */
     List<Long> commitReportedCounts();
 
-    /** Commits the writes before {@code savepoint} and registers all idempotency keys. Only a further commit may follow, which also returns their row counts. */
-    void commitUpTo(int savepoint, boolean hasReportedCounts);
+    /** Commits the writes before {@code savepoint} like {@link #commitReportedCounts}. It registers all idempotency keys. Only a further commit may follow. */
+    void commitUpTo(int savepoint);
 
     /** Discards what is not committed and releases its memory. */
     @Override

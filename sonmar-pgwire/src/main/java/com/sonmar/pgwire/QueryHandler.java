@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From the first completion tag of a write group, all output is held. If the group is not acknowledged, the held
  * output is dropped, so the client sees the error at the group's first statement and none of the group as complete.
- * Only before COPY or rows, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
+ * Only before COPY, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
  */
 final class QueryHandler implements AutoCloseable {
     private static final int MAX_PORTAL_COUNT = 256;
@@ -278,24 +278,22 @@ final class QueryHandler implements AutoCloseable {
             if (!statement.canJoinWriteGroup()) {
                 commitWriteGroup(true);
             } else if (statement.readsCopyData() || writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES) {
-                reportWriteGroup();
+                session.reportWriteGroup();
+                releaseHeldOutput();
                 writer.flush();
             }
         }
         boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
-        int writeCount = session.getGroupWriteCount();
         session.setMoreStatements(!isLast);
         StatementResult result = statement.execute(parameters);
-        if (!session.hasWriteGroup()) {
-            // BEGIN and ROLLBACK end a write group without committing it.
-            releaseHeldOutput();
-        } else if (result instanceof StatementResult.Rows) {
-            reportWriteGroup();
-        }
         if (result instanceof StatementResult.Completion completion) {
-            if (session.getGroupWriteCount() > writeCount) {
+            if (statement.isSetting()) {
+                writer.writeCommandComplete(completion.tag());
+            } else if (session.hasWriteGroup()) {
                 writer.holdCommandComplete(completion.tag());
             } else {
+                // BEGIN and ROLLBACK end a write group without committing it.
+                releaseHeldOutput();
                 writer.writeCommandComplete(completion.tag());
             }
         }
@@ -305,11 +303,6 @@ final class QueryHandler implements AutoCloseable {
             closePortalsSince(session.getSavepointId());
         }
         return result;
-    }
-
-    private void reportWriteGroup() {
-        session.reportWriteGroup();
-        releaseHeldOutput();
     }
 
     private void releaseHeldOutput() {

@@ -9,8 +9,8 @@ import java.util.Optional;
 /**
  * The SQL side of one connection. One thread calls all methods; interrupting that thread cancels the running call.
  *
- * <p>Outside a transaction block, consecutive writes and DDL may form a <em>write group</em> that is committed as one. The
- * connection withholds the writes' completion tags until {@link #commitWriteGroup} returns, and drops the tags if the group
+ * <p>Outside a transaction block, consecutive writes may form a <em>write group</em> that is appended as one. The
+ * connection withholds their completion tags until {@link #commitWriteGroup} returns, and drops the tags if the group
  * is discarded.
  */
 public interface Session extends AutoCloseable {
@@ -21,9 +21,6 @@ public interface Session extends AutoCloseable {
     long getUserId();
 
     boolean hasWriteGroup();
-
-    /** Returns the number of the write group's statements that have a provisional row count. */
-    int getGroupWriteCount();
 
     /** Sets whether another statement of the message or pipeline may follow the next execution or commit. Initially none does. */
     void setMoreStatements(boolean hasMoreStatements);

@@ -94,14 +94,6 @@ final class FakeSession implements Session {
     }
 
     @Override
-    public int getGroupWriteCount() {
-        return bufferedValues.size();
-    }
-
-    @Override
-    public void setMoreStatements(boolean hasMoreStatements) {}
-
-    @Override
     public boolean blocksOtherWrites() {
         return false;
     }
@@ -184,6 +176,9 @@ final class FakeSession implements Session {
     public Duration getStatementTimeout() {
         return Duration.ofMillis(Long.parseLong(settings.getOrDefault("statement_timeout", "0")));
     }
+
+    @Override
+    public void setMoreStatements(boolean hasMoreStatements) {}
 
     @Override
     public void close() {}

@@ -5,7 +5,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
-import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -21,7 +20,6 @@ import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.SchemaCommand;
-import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,13 +59,6 @@ public final class PendingSchemaChanges {
 
     /** By table ID, the version of the last TRUNCATE that the session has committed. */
     private final Map<Long, Long> truncateVersionsByTableId = new HashMap<>();
-
-    private boolean allowsConcurrentTruncate;
-
-    /** Saves each write of a script the replay of its DDL. */
-    private @Nullable Replay lastReplay;
-
-    private record Replay(Cut cut, long baseVersion, List<Step> steps, Catalog catalog) {}
 
     /**
      * @param stagingName the table that the command renames, if the step creates one
@@ -184,37 +176,11 @@ public final class PendingSchemaChanges {
                 .filter(index -> !Collections.disjoint(steps.get(index).newLayoutTableIds(), tableIds));
     }
 
-    /** Returns about the size of the steps' edits in the metadata store. */
-    public long estimateEditBytes(PinnedCut cut) {
-        return createDraft(cut).getEdits().stream()
-                .mapToLong(edit -> MessageCodec.encode(edit).length)
-                .sum();
-    }
-
-    /** Makes another session's TRUNCATE no conflict with the steps, until the steps are committed or discarded. */
-    public void allowConcurrentTruncate() {
-        allowsConcurrentTruncate = true;
-    }
-
     /** Returns the catalog of {@code cut} as the transaction sees it. */
     public Catalog getCatalog(PinnedCut cut) {
         if (steps.isEmpty()) {
             return cut.getCatalog();
         }
-        if (lastReplay == null
-                || !lastReplay.cut().equals(cut.getCut())
-                || lastReplay.baseVersion() != cut.getCatalog().getVersion()
-                || !lastReplay.steps().equals(steps)) {
-            lastReplay = new Replay(
-                    cut.getCut(),
-                    cut.getCatalog().getVersion(),
-                    List.copyOf(steps),
-                    createDraft(cut).getCatalog());
-        }
-        return lastReplay.catalog();
-    }
-
-    private CatalogDraft createDraft(PinnedCut cut) {
         // The cut of a REPEATABLE READ transaction may precede its staging tables.
         Catalog base = cut.getCatalog();
         List<CatalogEdit> newerTables = steps.stream()
@@ -224,9 +190,10 @@ public final class PendingSchemaChanges {
                 .toList();
         long version = newerTables.stream().mapToLong(CatalogEdit::id).reduce(base.getVersion(), Math::max);
         return replaySteps(
-                steps,
-                newerTables.isEmpty() ? base : base.withEdits(version, version, newerTables),
-                cut.getCut()::positions);
+                        steps,
+                        newerTables.isEmpty() ? base : base.withEdits(version, version, newerTables),
+                        cut.getCut()::positions)
+                .getCatalog();
     }
 
     /** Checks and records a command, and returns the resulting catalog. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
@@ -323,7 +290,6 @@ public final class PendingSchemaChanges {
                 .map(TableEntry::definition)
                 .forEach(table -> truncateVersionsByTableId.put(table.id(), table.truncateVersion()));
         committed.clear();
-        allowsConcurrentTruncate &= !steps.isEmpty();
         steps.replaceAll(step -> step.withCommittedTables(catalog));
         publishChange(cuts, catalog);
     }
@@ -357,8 +323,6 @@ public final class PendingSchemaChanges {
 
     /** Discards all but the first {@code stepCount} steps. */
     public void rollBackTo(int stepCount) {
-        allowsConcurrentTruncate = false;
-        lastReplay = null;
         if (stepCount == steps.size()) {
             return;
         }
@@ -422,13 +386,7 @@ public final class PendingSchemaChanges {
     private void checkNoConcurrentChange(Catalog latest) {
         for (Step step : steps) {
             for (TableDefinition table : step.changedTables()) {
-                if (latest.findTable(table.id())
-                        .map(TableEntry::definition)
-                        .map(current -> allowsConcurrentTruncate
-                                ? current.withTruncateVersion(table.truncateVersion())
-                                : current)
-                        .filter(table::equals)
-                        .isEmpty()) {
+                if (!latest.findTable(table.id()).map(TableEntry::definition).equals(Optional.of(table))) {
                     throw SqlState.SERIALIZATION_FAILURE.toException(
                             "relation \"%s\" was altered by a concurrent transaction", table.name());
                 }

@@ -38,13 +38,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
 
     @Override
     public boolean canJoinWriteGroup() {
-        Transaction transaction = session.getTransaction();
-        if (command instanceof SchemaCommand change) {
-            StatementPrivileges.checkCommand(command, session.getPermissions());
-            return new GroupMembership(session).admitsCommand(change);
-        }
-        // A block could not read the tables that the group's DDL has changed.
-        return (command instanceof Command.Begin && !transaction.hasDeferredWrites() && !transaction.hasSchemaChanges())
+        return (command instanceof Command.Begin && !session.getTransaction().hasDeferredWrites())
                 || command instanceof Command.Rollback
                 // These fail outside a block, and so discard the group.
                 || command instanceof Command.Savepoint
@@ -53,17 +47,12 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
                 || (command instanceof Command.CloseCursor(String name)
                         && name != null
                         && session.findCursorColumns(name).isEmpty())
-                || command instanceof Command.SetSetting
-                || command instanceof Command.ResetSetting
-                || (transaction.hasSchemaChanges() && usesOnlySessionState());
+                || isSetting();
     }
 
-    private boolean usesOnlySessionState() {
-        return command instanceof Command.ShowSetting
-                || command instanceof Command.ShowAll
-                || command instanceof Command.ResetAll
-                || command instanceof Command.Deallocate
-                || command instanceof Command.NoOperation;
+    @Override
+    public boolean isSetting() {
+        return command instanceof Command.SetSetting || command instanceof Command.ResetSetting;
     }
 
     @Override

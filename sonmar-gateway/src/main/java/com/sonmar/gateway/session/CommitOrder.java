@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
@@ -88,26 +87,17 @@ final class CommitOrder {
         }
     }
 
-    /** Checks the DDL before anything is committed, and returns the result of {@link WriteTransaction#skipAppliedWrites}. */
-    Set<Integer> prepareCommit(WriteTransaction writes) {
-        schemaChanges.checkChanges();
-        writes.allowRenames(schemaChanges.listRenamedTableIds());
-        Set<Integer> skippedSavepoints = writes.skipAppliedWrites(this::losesRows);
-        guard.checkUnchangedTables(reads.findReads(this::isGuarded), countOwnRows(writes));
-        return skippedSavepoints;
-    }
-
-    /** Commits the DDL and the writes that precede it, and returns the result of {@code commitRemainingWrites}. It follows {@link #prepareCommit}. */
-    List<Long> commitAll(
-            WriteTransaction writes, boolean hasReportedCounts, Supplier<List<Long>> commitRemainingWrites) {
+    void commitAll(WriteTransaction writes) {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
         Set<Long> readTableIds =
                 Sets.union(readTargetIds, reads.findReads(_ -> true).keySet());
         LongUnaryOperator ownRowCounts = countOwnRows(writes);
-        // Deferred writes are no longer in the transaction.
-        rollBackTo(endMarker);
+        schemaChanges.checkChanges();
+        writes.allowRenames(schemaChanges.listRenamedTableIds());
+        writes.skipAppliedWrites(this::losesRows);
+        guard.checkUnchangedTables(reads.findReads(this::isGuarded), ownRowCounts);
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(false)) {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
@@ -125,7 +115,7 @@ final class CommitOrder {
                 while (visibleStart < end && isStaged(segments.get(visibleStart))) {
                     visibleStart++;
                 }
-                writes.commitUpTo(getWriteMarker(visibleStart, endMarker), hasReportedCounts);
+                writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
                 if (committedStepCount == 0) {
                     guard.lockUnchangedTables(
                             reads.findReads(tableId -> isEmptied(tableId)
@@ -133,14 +123,13 @@ final class CommitOrder {
                             ownRowCounts,
                             locks);
                 }
-                writes.commitUpTo(getWriteMarker(end, endMarker), hasReportedCounts);
+                writes.commitUpTo(getWriteMarker(end, endMarker));
                 hasVisibleChange |= visibleStart < end;
                 commitSteps(stepCount, true, ownRowCounts, locks);
                 hasVisibleChange = true;
                 start = end;
             }
-            segments.forEach(segment -> segment.writtenTableIds().forEach(reads::recordTarget));
-            return commitRemainingWrites.get();
+            writes.commitReportedCounts();
         } catch (SonmarException e) {
             if (!hasVisibleChange || e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                 throw e;

@@ -30,6 +30,10 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
         Transaction transaction = session.getTransaction();
         if (!command.withHold()) {
             transaction.checkInBlock("DECLARE CURSOR");
+        } else if (!transaction.isInBlock()) {
+            // The cursor outlasts the message, so it needs a cut of its own.
+            transaction.releaseMessageCut();
+            transaction.setMoreStatements(false);
         } else if (transaction.isRepeatableRead()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "WITH HOLD is not supported in a REPEATABLE READ transaction");

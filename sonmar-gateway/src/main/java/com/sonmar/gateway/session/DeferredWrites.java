@@ -2,14 +2,12 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.RetainedCommand;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteOutcome;
 import com.sonmar.ingest.WriteTransaction;
-import com.sonmar.metadata.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,19 +16,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of a write group from the first one that reads a table which the group has written or truncated. They are first evaluated on the
+ * The writes of a write group from the first one that reads a table which the group has written. They are first evaluated on the
  * buffered rows, so that an invalid one refuses the whole group. A conflict can change those rows, so the commit runs them again on
  * the stored ones.
  */
 final class DeferredWrites {
     private final List<Write> writes = new ArrayList<>();
     private int startMarker;
-
-    /** The savepoints of the writes that an earlier attempt has applied. */
-    private Set<Integer> skippedSavepoints = Set.of();
-
-    /** The tables that the group's DDL truncates. */
-    private Set<Long> truncatedTableIds = Set.of();
 
     /** @param savepoint the marker before the write; -1 for an INSERT, which may share the preceding one's log entries */
     private record Write(RetainedCommand command, WriteOptions options, long provisionalRowCount, int savepoint) {}
@@ -39,22 +31,13 @@ final class DeferredWrites {
         return !writes.isEmpty();
     }
 
-    /**
-     * Adds a write of the group to {@code transaction}, and returns its provisional row count.
-     *
-     * @param transactionCut see {@link WriteTransaction#add}; a deferred write ignores it
-     */
+    /** Adds a write of the group to {@code transaction}, and returns its provisional row count. */
     long addWrite(
             WriteTransaction transaction,
             WriteCommand command,
             WriteOptions options,
-            Set<Long> truncatedTableIds,
             @Nullable Supplier<PinnedCut> transactionCut) {
-        this.truncatedTableIds = truncatedTableIds;
-        boolean readsTruncatedTable = (command.readsTargetRows()
-                        && truncatedTableIds.contains(command.table().id()))
-                || command.listSourceTables().stream().anyMatch(table -> truncatedTableIds.contains(table.id()));
-        boolean isReader = readsTruncatedTable || readsBufferedRows(transaction, command, options);
+        boolean isReader = readsBufferedRows(transaction, command, options);
         if (writes.isEmpty()) {
             if (!isReader) {
                 return transaction.add(command, options, transactionCut);
@@ -64,49 +47,33 @@ final class DeferredWrites {
         int savepoint = command instanceof WriteCommand.Insert ? -1 : transaction.createSavepoint();
         RetainedCommand retained = transaction.retainCommand(command);
         long rowCount = isReader
-                ? transaction.addPreview(
-                        retained.getCommand(), options, readsTruncatedTable ? truncatedTableIds : Set.of())
+                ? transaction.addPreview(retained.getCommand(), options)
                 : transaction.add(retained.getCommand(), options);
         writes.add(new Write(retained, options, rowCount, savepoint));
         return rowCount;
     }
 
-    /** Removes the deferred writes from {@code transaction}. {@code skippedSavepoints} is the result of {@link WriteTransaction#skipAppliedWrites}. */
-    void removePreviews(WriteTransaction transaction, Set<Integer> skippedSavepoints) {
-        this.skippedSavepoints = skippedSavepoints;
-        transaction.deferWritesAfter(startMarker);
-    }
-
-    /**
-     * Commits the group, whose first {@code reportedCount} row counts the client has received, and returns all row counts. If it has
-     * deferred writes, call {@link #removePreviews} first.
-     *
-     * @param catalog the result of the group's DDL, which is committed; null if it has none
-     * @param checkWrite gets each write that is evaluated again, with its row count
-     */
-    List<Long> commitGroup(
-            WriteTransaction transaction,
-            int reportedCount,
-            @Nullable Catalog catalog,
-            ObjLongConsumer<WriteCommand> checkWrite) {
+    /** Commits the group, whose first {@code reportedCount} row counts the client has received, and returns all row counts.
+     * {@code checkWrite} gets each write that is evaluated again, with its row count. */
+    List<Long> commitGroup(WriteTransaction transaction, int reportedCount, ObjLongConsumer<WriteCommand> checkWrite) {
         if (writes.isEmpty()) {
             return reportedCount == 0 ? transaction.commit() : transaction.commitReportedCounts();
         }
+        Set<Integer> skippedSavepoints = transaction.skipAppliedWrites(_ -> false);
+        transaction.deferWritesAfter(startMarker);
         List<Long> rowCounts = new ArrayList<>(transaction.commitStage(reportedCount > 0));
         int startIndex = rowCounts.size();
         try {
             for (Write write : writes) {
-                WriteCommand command = write.command().replayCommand(table -> toCommittedTable(table, catalog));
-                WriteOptions options =
-                        catalog == null ? write.options() : write.options().withCommittedCatalog(catalog.getVersion());
+                WriteCommand command = write.command().replayCommand();
                 if (skippedSavepoints.contains(write.savepoint())) {
-                    transaction.addSkipped(command, options, write.provisionalRowCount());
+                    transaction.addSkipped(command, write.options(), write.provisionalRowCount());
                     continue;
                 }
-                if (readsBufferedRows(transaction, command, options)) {
+                if (readsBufferedRows(transaction, command, write.options())) {
                     rowCounts.addAll(transaction.commitStage(false));
                 }
-                checkWrite.accept(command, transaction.add(command, options));
+                checkWrite.accept(command, transaction.add(command, write.options()));
             }
             rowCounts.addAll(transaction.commit());
             for (int index = startIndex; index < reportedCount; index++) {
@@ -123,16 +90,6 @@ final class DeferredWrites {
 
     void clear() {
         writes.clear();
-    }
-
-    /** The version of a TRUNCATE is known only after its commit. */
-    private TableDefinition toCommittedTable(TableDefinition table, @Nullable Catalog catalog) {
-        return catalog != null && truncatedTableIds.contains(table.id())
-                ? catalog.findTable(table.id())
-                        .map(entry ->
-                                table.withTruncateVersion(entry.definition().truncateVersion()))
-                        .orElse(table)
-                : table;
     }
 
     /** With an idempotency key even the target's rows must be stored, since only those are the same in each attempt. */

@@ -27,9 +27,6 @@ final class DestructiveRetryGuard {
     private final TableReads reads;
     private final List<PendingWrite> pendingWrites = new ArrayList<>();
 
-    /** The writes with a key that have only been previewed, and thus do not tell whether they are retries. */
-    private final List<Retry> previewedWrites = new ArrayList<>();
-
     /** By target ID, a retry that the message has committed. */
     private final Map<Long, Retry> committedRetries = new HashMap<>();
 
@@ -88,14 +85,6 @@ final class DestructiveRetryGuard {
         }
     }
 
-    /** Call it after {@link #recordWrite}, for a write of a write group with {@code key}. */
-    void recordPreview(WriteTransaction writes, WriteCommand command, String key) {
-        if (writes.findLastIdempotentWrite() == null) {
-            previewedWrites.add(
-                    new Retry(command.table(), key, !command.listSourceTables().isEmpty()));
-        }
-    }
-
     /** Call it after the pending writes are committed, when it is final which of them are retries. */
     void recordCommit(boolean hasMoreStatements) {
         for (PendingWrite pending : pendingWrites) {
@@ -114,8 +103,6 @@ final class DestructiveRetryGuard {
 
     void rollBackTo(int statementCount) {
         pendingWrites.removeIf(pending -> pending.statementIndex() >= statementCount);
-        // A write group has no savepoints.
-        previewedWrites.clear();
     }
 
     void endMessage(boolean isInBlock) {
@@ -123,21 +110,6 @@ final class DestructiveRetryGuard {
         deletedLoads.clear();
         if (!isInBlock) {
             sourceNames.clear();
-        }
-    }
-
-    /** Returns whether a pending write is a retry whose rows a committed TRUNCATE of the session has removed. */
-    boolean restoresTruncatedRows() {
-        return pendingWrites.stream().anyMatch(pending -> pending.write().restoresTruncatedRows());
-    }
-
-    /** Throws 0A000 if {@code command} with {@code key} is a retry, and one of its sources has an ID of {@code truncatedTableIds}. */
-    void checkSourcesKept(WriteCommand command, String key, Set<Long> truncatedTableIds) {
-        if (command.listSourceTables().stream().anyMatch(source -> truncatedTableIds.contains(source.id()))
-                && services.writeService()
-                        .findRegisteredCut(command.table(), key)
-                        .isPresent()) {
-            throw createError(services, command.table(), key);
         }
     }
 
@@ -161,36 +133,24 @@ final class DestructiveRetryGuard {
         }
     }
 
-    /** Throws 0A000 if DDL that follows the pending writes empties a retry's target, whose first attempt may have done so too. */
-    void checkTargetsKept(List<Long> emptiedTableIds) {
-        for (PendingWrite pending : pendingWrites) {
-            String key = pending.write().getClientKey();
-            if (emptiedTableIds.contains(pending.target().id())
-                    && services.writeService().isWriteComplete(pending.target(), key)) {
-                throw createError(services, pending.target(), key);
-            }
-        }
-    }
-
-    /** Throws 0A000 if the pending DDL must not run. {@code isFinal} is false if a later write may reload a truncated table. */
-    void checkCommit(boolean isFinal) {
-        if (restoresTruncatedRows()) {
+    /** Throws 0A000 if the pending DDL must not run. {@code isBlock} is false for a statement that commits on its own. */
+    void checkCommit(boolean isBlock) {
+        if (pendingWrites.stream().anyMatch(pending -> pending.write().restoresTruncatedRows())) {
             // A refusal would leave that table empty. CopiedTableGuard still protects the sources.
             return;
         }
+        // A rebuild from the load would be refused only after this commit has emptied its table.
+        if (!isBlock
+                && !deletedLoads.isEmpty()
+                && !schemaChanges.listEmptiedTableIds().isEmpty()) {
+            Retry load = deletedLoads.values().iterator().next();
+            throw createError(services, load.target(), load.key());
+        }
         boolean destroysTable = schemaChanges.dropsAnyTable()
-                || !schemaChanges.listEmptiedTableIds().stream().allMatch(tableId -> mayBeReload(tableId, isFinal));
+                || !schemaChanges.listEmptiedTableIds().stream().allMatch(tableId -> mayBeReload(tableId, isBlock));
         for (Retry retry : committedRetries.values()) {
             if (isRefused(retry, destroysTable)) {
                 throw createError(services, retry.target(), retry.key());
-            }
-        }
-        for (Retry previewed : previewedWrites) {
-            if (isRefused(previewed, destroysTable)
-                    && services.writeService()
-                            .findRegisteredCut(previewed.target(), previewed.key())
-                            .isPresent()) {
-                throw createError(services, previewed.target(), previewed.key());
             }
         }
         for (PendingWrite pending : pendingWrites) {
@@ -218,20 +178,17 @@ final class DestructiveRetryGuard {
                         tableId -> retry.isCopy() || tableId == retry.target().id());
     }
 
-    private boolean mayBeReload(long tableId, boolean isFinal) {
+    /** Outside a block, the write that reloads a truncated table is not known yet. */
+    private boolean mayBeReload(long tableId, boolean isBlock) {
         if (reads.findReads(id -> id == tableId).values().stream().anyMatch(TableRead::isRetried)
                 || pendingWrites.stream()
                         .flatMap(pending -> pending.sources().stream())
                         .anyMatch(source -> source.id() == tableId)) {
             return false;
         }
-        if (pendingWrites.stream().anyMatch(pending -> pending.target().id() == tableId)
-                || previewedWrites.stream()
-                        .anyMatch(previewed -> previewed.target().id() == tableId)) {
-            return true;
-        }
-        return !isFinal
-                && services.catalogStore()
+        return isBlock
+                ? pendingWrites.stream().anyMatch(pending -> pending.target().id() == tableId)
+                : services.catalogStore()
                         .getCached()
                         .findTable(tableId)
                         .filter(table -> sourceNames.contains(table.definition().name()))

@@ -18,6 +18,7 @@ final class EvictableStatement implements SessionStatement {
     private final GatewaySession session;
     private final String sql;
     private final Supplier<Statement> parser;
+    private final boolean isSetting;
     private final boolean rollsBackToSavepoint;
     private SoftReference<SessionStatement> cachedStatement;
     private @Nullable Preparation preparation;
@@ -31,6 +32,7 @@ final class EvictableStatement implements SessionStatement {
         this.parser = parser;
         this.session = session;
         this.sql = sql;
+        isSetting = statement.isSetting();
         rollsBackToSavepoint = statement.rollsBackToSavepoint();
         cachedStatement = new SoftReference<>(statement);
     }
@@ -55,6 +57,11 @@ final class EvictableStatement implements SessionStatement {
     @Override
     public StatementResult execute(List<Value> parameters) {
         return loadStatement().execute(parameters);
+    }
+
+    @Override
+    public boolean isSetting() {
+        return isSetting;
     }
 
     @Override

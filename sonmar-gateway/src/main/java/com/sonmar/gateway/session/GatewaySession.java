@@ -134,11 +134,6 @@ public final class GatewaySession implements Session {
     }
 
     @Override
-    public int getGroupWriteCount() {
-        return transaction.getGroupWriteCount();
-    }
-
-    @Override
     public void setMoreStatements(boolean hasMoreStatements) {
         transaction.setMoreStatements(hasMoreStatements);
     }

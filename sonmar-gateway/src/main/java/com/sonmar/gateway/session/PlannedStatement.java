@@ -82,20 +82,9 @@ final class PlannedStatement implements SessionStatement {
 
     @Override
     public boolean canJoinWriteGroup() {
-        boolean followsSchemaChanges = session.getTransaction().hasSchemaChanges();
-        GroupMembership membership = new GroupMembership(session);
-        SessionCuts cuts = session.getCuts();
         return switch (statement.kind()) {
-            case INSERT, UPDATE, DELETE, COPY_FROM ->
-                !followsSchemaChanges || membership.admitsWrite(planWrite(cuts.getSharedCut()));
-            case CREATE_TABLE ->
-                membership.admitsTable((BoundStatement.CreateTable) planStatement(cuts.getSharedCut()));
-            case QUERY ->
-                followsSchemaChanges
-                        && findCutToken() == null
-                        && membership.admitsQuery(
-                                (BoundStatement.Query) planStatement(cuts.getSharedCut()), this::planWithCatalog);
-            case COPY_TO, CALL -> false;
+            case INSERT, UPDATE, DELETE, COPY_FROM -> true;
+            default -> false;
         };
     }
 

@@ -22,7 +22,7 @@ record PrepareStatement(GatewaySession session, Command.Prepare command, String 
 
     @Override
     public boolean canJoinWriteGroup() {
-        return session.getTransaction().hasSchemaChanges();
+        return false;
     }
 
     @Override

@@ -20,35 +20,24 @@ import com.sonmar.sql.statement.SourceCommand;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL: as a part of the transaction block or the write group, or else as a transaction of its own. */
+/** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
 record SchemaStatements(GatewaySession session) {
     void runCommand(SchemaCommand command) {
         Transaction transaction = startStatement(command.getTag());
-        boolean commitsAlone = transaction.isOnlyChange();
-        transaction.addSchemaCommand(bindCommand(command), this::sendNotice);
-        if (commitsAlone) {
-            transaction.commitSchemaStatement();
-        }
-    }
-
-    SchemaCommand bindCommand(SchemaCommand command) {
-        return command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command;
+        transaction.addSchemaCommand(
+                command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command,
+                this::sendNotice);
+        finishStatement();
     }
 
     /** Returns the command tag. {@code rows} is the bound query of CREATE TABLE AS. */
     String createTable(BoundStatement.CreateTable create, @Nullable PlanNode rows) {
         Transaction transaction = startStatement("CREATE TABLE");
-        boolean commitsAlone = transaction.isOnlyChange();
-        // Sessions that create the same table concurrently must agree on its ID before they write to it.
-        boolean isShared = create.ifNotExists()
-                && !transaction.isInBlock()
-                && !transaction.hasSchemaChanges()
-                && !session.getCuts().hasTransactionCut();
         TableDefinition table = create.table();
         // The cut's pin keeps the log from being trimmed past the start positions.
         try (PinnedCut cut = session.getCuts().takeFreshCut()) {
             transaction.getSchemaChanges().getCatalog(cut).checkNameIsFree(table.name());
-            if (rows == null && (commitsAlone || isShared)) {
+            if (rows == null && !transaction.isInBlock()) {
                 PendingSchemaChanges.publishChange(
                         session.getServices().cutResolver(),
                         session.getServices()
@@ -78,9 +67,7 @@ record SchemaStatements(GatewaySession session) {
                         new WriteCommand.Insert(table, rows, null),
                         new WriteOptions(
                                 session.getTimeZone(), null, session.getUser().name()));
-        if (commitsAlone) {
-            transaction.commitSchemaStatement();
-        }
+        finishStatement();
         return tag;
     }
 
@@ -123,10 +110,15 @@ record SchemaStatements(GatewaySession session) {
 
     private Transaction startStatement(String statementName) {
         session.getTransaction().checkWritable(statementName);
-        if (session.getTransaction().isInBlock()) {
-            session.getCuts().checkNoTransactionCut(statementName);
-        }
+        session.getTransaction().checkNoBlockCut(statementName);
+        session.getTransaction().releaseMessageCut();
         return session.getTransaction();
+    }
+
+    private void finishStatement() {
+        if (!session.getTransaction().isInBlock()) {
+            session.getTransaction().commitSchemaStatement();
+        }
     }
 
     private void sendNotice(String message) {

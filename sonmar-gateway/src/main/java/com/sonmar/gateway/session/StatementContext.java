@@ -54,13 +54,13 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) 
         return session.getServices().systemTables().inlineRows(bound, this);
     }
 
-    /** A table that the transaction has created after its cut has no rows there. Its ID is the version that created it. */
+    /** A table that the transaction has created after its cut has no rows there. */
     private PlanNode adaptScans(PlanNode plan) {
         if (!(plan instanceof PlanNode.Scan scan)) {
             return Plans.rewriteInputs(plan, this::adaptScans);
         }
-        session.getTransaction().checkReadable(scan.table());
-        return scan.table().id() <= cut.getCatalog().getVersion()
+        session.getTransaction().checkLayoutUnchanged(scan.table());
+        return cut.getCatalog().findTable(scan.table().id()).isPresent()
                 ? scan
                 : new PlanNode.Values(scan.getOutputTypes(), List.of());
     }

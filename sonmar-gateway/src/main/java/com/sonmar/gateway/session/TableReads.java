@@ -47,25 +47,16 @@ final class TableReads {
                         cut, false, false, -getAppendedRowCount(scan.table().id())));
     }
 
-    void recordTarget(long tableId) {
-        appendedRowCounts.putIfAbsent(tableId, 0L);
-    }
-
-    /** Records the reads of the tables whose ID {@code isSelected} accepts. Call it after {@code command} is added to {@code writes}. */
-    void recordWrite(WriteTransaction writes, WriteCommand command, LongPredicate isSelected) {
+    /** Call it after {@code command} is added to {@code writes}. */
+    void recordWrite(WriteTransaction writes, WriteCommand command) {
         long targetId = command.table().id();
-        recordTarget(targetId);
+        appendedRowCounts.putIfAbsent(targetId, 0L);
         OptionalLong storedRowCount = writes.findRetriedRowCount();
         for (PlanNode.Scan scan : command.listUsedColumns()) {
-            long tableId = scan.table().id();
-            if (!isSelected.test(tableId)) {
-                continue;
-            }
             if (storedRowCount.isEmpty()) {
-                long ownRowCount = getAppendedRowCount(tableId) + writes.getAppendedRowCount(tableId);
-                recordScan(scan, new TableRead(writes.getLastReadCut(), false, false, -ownRowCount));
+                recordQuery(scan, writes.getLastReadCut());
             } else {
-                long rowCountOffset = tableId == targetId ? storedRowCount.getAsLong() : 0;
+                long rowCountOffset = scan.table().id() == targetId ? storedRowCount.getAsLong() : 0;
                 recordScan(scan, new TableRead(writes.getLastReadCut(), true, false, rowCountOffset));
             }
         }

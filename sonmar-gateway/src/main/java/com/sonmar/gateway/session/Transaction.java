@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * FAILED --ROLLBACK TO SAVEPOINT--> IN_TRANSACTION
  * </pre>
  *
- * Writes and DDL are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
- * before it sends the writes' tags; BEGIN adopts a group without DDL and ROLLBACK discards any, as in PostgreSQL.
+ * Writes are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
+ * before it sends their tags; BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
  */
 final class Transaction {
     private final SessionServices services;
@@ -52,6 +52,7 @@ final class Transaction {
     private final CommitOrder commitOrder;
     private final DestructiveRetryGuard retryGuard;
     private final DeferredWrites deferredWrites = new DeferredWrites();
+    private final MessageCutGuard messageCutGuard = new MessageCutGuard();
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -74,12 +75,6 @@ final class Transaction {
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
     private boolean hasMoreStatements;
-
-    /** Whether a write of a REPEATABLE READ message has read a source table. */
-    private boolean hasCopiedRows;
-
-    /** Whether that write's cut is no longer the transaction's. */
-    private boolean hasLeftCopyCut;
 
     private record Savepoint(
             long id,
@@ -115,31 +110,35 @@ final class Transaction {
         return status != TransactionStatus.IDLE;
     }
 
-    /** A statement that is alone in its message needs no cut of the transaction. */
-    boolean isRepeatableRead() {
-        return (!isOnlyChange() || cuts.hasTransactionCut())
-                && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
-    }
-
-    boolean hasWriteGroup() {
-        return !isInBlock() && (!tagPrefixes.isEmpty() || hasSchemaChanges());
-    }
-
-    int getGroupWriteCount() {
-        return isInBlock() ? 0 : tagPrefixes.size();
-    }
-
-    boolean hasSchemaChanges() {
-        return schemaChanges.getStepCount() > 0;
-    }
-
     void setMoreStatements(boolean hasMoreStatements) {
         this.hasMoreStatements = hasMoreStatements;
     }
 
-    /** Returns whether no other change can share the commit of the statement that is about to run. */
-    boolean isOnlyChange() {
-        return !isInBlock() && !hasWriteGroup() && !hasMoreStatements;
+    /** See {@link SessionCuts#checkNoTransactionCut}. Outside a block, {@link MessageCutGuard} applies instead. */
+    void checkNoBlockCut(String statementName) {
+        if (isInBlock()) {
+            cuts.checkNoTransactionCut(statementName);
+        }
+    }
+
+    /** Outside a block, the statements after a change must see it. */
+    void releaseMessageCut() {
+        if (!isInBlock()) {
+            messageCutGuard.recordCutRelease();
+            if (cuts.hasTransactionCut()) {
+                cuts.releaseAll();
+            }
+        }
+    }
+
+    /** A statement that is alone in its message needs no cut of the transaction. */
+    boolean isRepeatableRead() {
+        return (isInBlock() || hasWriteGroup() || hasMoreStatements || cuts.hasTransactionCut())
+                && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
+    }
+
+    boolean hasWriteGroup() {
+        return !isInBlock() && !tagPrefixes.isEmpty();
     }
 
     boolean hasBufferedWrites() {
@@ -148,10 +147,6 @@ final class Transaction {
 
     boolean hasDeferredWrites() {
         return deferredWrites.hasWrites();
-    }
-
-    boolean restoresTruncatedRows() {
-        return retryGuard.restoresTruncatedRows();
     }
 
     boolean hasWrites(long tableId) {
@@ -202,6 +197,9 @@ final class Transaction {
     }
 
     void beginBlock() {
+        if (!hasWriteGroup()) {
+            releaseMessageCut();
+        }
         // A later change of the defaults must not change this transaction's modes.
         for (SessionVariable mode :
                 List.of(SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY)) {
@@ -237,37 +235,16 @@ final class Transaction {
                         table.name());
             }
             if (cut != null) {
-                checkLayoutUnchanged(table);
                 reads.recordQuery(scan, cut);
+                if (!isInBlock() && isRepeatableRead()) {
+                    messageCutGuard.recordQuery(table.id());
+                }
             }
         }
     }
 
-    /** Like {@link #checkLayoutUnchanged}, but a write group previews the writes that read a table which it truncates. */
-    void checkReadable(TableDefinition table) {
-        if (!listTruncatedTableIds().contains(table.id())) {
-            checkLayoutUnchanged(table);
-        }
-    }
-
-    /** Returns whether the write group changes the columns of {@code table}, which is its current definition. */
-    boolean changesColumns(TableDefinition table) {
-        return listTruncatedTableIds().contains(table.id())
-                ? cuts.getSharedCut()
-                        .getCatalog()
-                        .findTable(table.id())
-                        .filter(entry -> entry.definition().columns().equals(table.columns()))
-                        .isEmpty()
-                : schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0;
-    }
-
-    /** Returns the tables that the write group truncates or drops. */
-    private Set<Long> listTruncatedTableIds() {
-        return isInBlock() ? Set.of() : Set.copyOf(schemaChanges.listEmptiedTableIds());
-    }
-
     /** Refuses a read of a table whose stored rows do not have the layout that the transaction has given it. */
-    private void checkLayoutUnchanged(TableDefinition table) {
+    void checkLayoutUnchanged(TableDefinition table) {
         if (schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "cannot read table \"%s\" while this transaction has truncated it or changed its columns; COMMIT first",
@@ -288,21 +265,7 @@ final class Transaction {
                 previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));
     }
 
-    /** Throws now what {@code command} would throw after the commit of the write group, which it cannot join. */
-    void checkFollowingCommand(SchemaCommand command) {
-        int stepCount = schemaChanges.getStepCount();
-        int emptiedCount = schemaChanges.listEmptiedTableIds().size();
-        runKeepingReload(() -> {
-            Catalog catalog = schemaChanges.addCommand(command, cuts.getSharedCut(), _ -> false, _ -> {});
-            List<Long> emptiedTableIds = schemaChanges.listEmptiedTableIds();
-            retryGuard.checkTargetsKept(emptiedTableIds.subList(emptiedCount, emptiedTableIds.size()));
-            retryGuard.checkCommit(false);
-            return catalog;
-        });
-        schemaChanges.rollBackTo(stepCount);
-    }
-
-    /** A retry that is refused after a committed TRUNCATE must still store the removed rows again. */
+    /** Outside a block a TRUNCATE commits at once. A retry that is refused after it must still store the removed rows again. */
     private <T> T runKeepingReload(Supplier<T> action) {
         try {
             return action.get();
@@ -317,7 +280,7 @@ final class Transaction {
 
     private String bufferWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
         if (command.readsTargetRows()) {
-            checkReadable(command.table());
+            checkLayoutUnchanged(command.table());
         }
         if (writes == null) {
             writes = services.writeService().beginTransaction();
@@ -326,25 +289,22 @@ final class Transaction {
             }
         }
         commitOrder.recordWrite(writes, command);
-        Set<Long> truncatedTableIds = listTruncatedTableIds();
-        if (options.idempotencyKey() instanceof String key) {
-            retryGuard.checkSourcesKept(command, key, truncatedTableIds);
-        }
         Supplier<PinnedCut> transactionCut = isRepeatableRead() ? cuts::getTransactionCutForWrite : null;
         long rowCount = isInBlock()
                 ? writes.add(command, options, transactionCut)
-                : deferredWrites.addWrite(writes, command, options, truncatedTableIds, transactionCut);
-        checkCopyCut(command, transactionCut != null && !isInBlock());
+                : deferredWrites.addWrite(writes, command, options, transactionCut);
+        messageCutGuard.checkWrite(command, hasDeferredWrites());
+        if (transactionCut != null && !isInBlock()) {
+            messageCutGuard.recordWrite(command);
+        }
         retryGuard.checkSources(writes, command);
-        reads.recordWrite(writes, command, tableId -> !truncatedTableIds.contains(tableId));
+        reads.recordWrite(writes, command);
         retryGuard.recordWrite(writes, command, tagPrefixes.size());
         commitOrder.checkRowsCopied(writes, command, rowCount);
-        if (options.idempotencyKey() instanceof String key) {
-            retryGuard.recordPreview(writes, command, key);
+        if (options.idempotencyKey() != null) {
             reads.recordReplacedTables(schemaChanges.getCatalog(cuts.getSharedCut()));
             if (!isInBlock()
                     && tagPrefixes.isEmpty()
-                    && !changesColumns(command.table())
                     && writes.findRetriedRowCount().isPresent()
                     && options.statement() instanceof WriteOptions.Statement statement
                     && statement.truncation() == WriteOptions.Truncation.COMMITTED) {
@@ -357,23 +317,6 @@ final class Transaction {
         provisionalRowCount += rowCount;
         tagPrefixes.add(tagPrefix);
         return tagPrefix + rowCount;
-    }
-
-    /** A deferred write, and one after a commit, reads a later cut. After a copy it could remove rows that were not copied. */
-    private void checkCopyCut(WriteCommand command, boolean isRepeatableReadGroup) {
-        boolean isCopy = !command.listSourceTables().isEmpty();
-        if (hasCopiedRows && (hasLeftCopyCut || hasDeferredWrites()) && (isCopy || command.readsTargetRows())) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "in REPEATABLE READ, the write to table \"%s\" cannot read the cut of an earlier write, because it also needs this message's own changes; send it in another transaction",
-                    command.table().name());
-        }
-        hasCopiedRows |= isCopy && isRepeatableReadGroup;
-    }
-
-    /** The statements after a commit outside a block must see its changes. */
-    private void releaseCutsAfterCommit() {
-        hasLeftCopyCut = hasCopiedRows;
-        cuts.releaseAll();
     }
 
     /** Records that the client receives the provisional tags of the write group so far. */
@@ -393,17 +336,15 @@ final class Transaction {
         }
     }
 
-    /** Commits the write group and returns the final tag of each write that is not reported yet. */
+    /** Appends the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
-        if (writes == null) {
-            commitSchemaStatement();
-            return List.of();
-        }
         long startNanos = System.nanoTime();
-        WriteTransaction group = writes;
-        List<Long> rowCounts = runKeepingReload(() -> hasSchemaChanges()
-                ? runAfterEarlierGroups(() -> commitGroupWithSchemaChanges(group))
-                : commitGroupWrites(group));
+        WriteTransaction group = requireNonNull(writes);
+        List<Long> rowCounts =
+                runKeepingReload(() -> deferredWrites.commitGroup(group, reportedTagCount, (command, rowCount) -> {
+                    retryGuard.recordWrite(group, command, tagPrefixes.size());
+                    commitOrder.checkRowsCopied(group, command, rowCount);
+                }));
         retryGuard.recordCommit(hasMoreStatements);
         reads.recordCommit(group);
         previousGroup = group;
@@ -415,40 +356,9 @@ final class Transaction {
                 .mapToObj(index -> tagPrefixes.get(index) + rowCounts.get(index))
                 .toList();
         closeWrites();
-        releaseCutsAfterCommit();
-        return tags;
-    }
-
-    private List<Long> commitGroupWrites(WriteTransaction group) {
-        if (hasDeferredWrites()) {
-            deferredWrites.removePreviews(group, group.skipAppliedWrites(_ -> false));
-        }
-        return commitRemainingWrites(group, null, Set.of());
-    }
-
-    private List<Long> commitGroupWithSchemaChanges(WriteTransaction group) {
-        retryGuard.checkCommit(!hasMoreStatements);
         cuts.releaseSharedCut();
-        Set<Long> truncatedTableIds = listTruncatedTableIds();
-        // Concurrent reloads without BEGIN do not fail in PostgreSQL. CopiedTableGuard still checks what was read.
-        schemaChanges.allowConcurrentTruncate();
-        Set<Integer> skippedSavepoints = commitOrder.prepareCommit(group);
-        if (hasDeferredWrites()) {
-            deferredWrites.removePreviews(group, skippedSavepoints);
-        }
-        return commitOrder.commitAll(
-                group,
-                reportedTagCount > 0,
-                () -> commitRemainingWrites(group, services.catalogStore().getCached(), truncatedTableIds));
-    }
-
-    private List<Long> commitRemainingWrites(
-            WriteTransaction group, @Nullable Catalog catalog, Set<Long> truncatedTableIds) {
-        return deferredWrites.commitGroup(group, reportedTagCount, catalog, (command, rowCount) -> {
-            reads.recordWrite(group, command, truncatedTableIds::contains);
-            retryGuard.recordWrite(group, command, tagPrefixes.size());
-            commitOrder.checkRowsCopied(group, command, rowCount);
-        });
+        releaseMessageCut();
+        return tags;
     }
 
     /** Ends the transaction, also if appending its writes fails. */
@@ -461,20 +371,13 @@ final class Transaction {
         releaseResources();
     }
 
-    /** Commits DDL outside a block. */
+    /** Commits DDL outside a block. A conflict is not 40001 if a rerun of the message would store its earlier writes twice. */
     void commitSchemaStatement() {
-        runAfterEarlierGroups(() -> {
-            commitChanges(!hasMoreStatements);
-            releaseCutsAfterCommit();
-            return true;
-        });
-    }
-
-    /** A conflict of DDL is not 40001 if a rerun of the message would store its earlier write groups twice. */
-    private <T> T runAfterEarlierGroups(Supplier<T> commit) {
         boolean hasAppendedRows = reads.hasAppendedRows();
         try {
-            return commit.get();
+            messageCutGuard.removeTables(schemaChanges.listEmptiedTableIds());
+            commitChanges(false);
+            releaseMessageCut();
         } catch (SonmarException e) {
             throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
                     ? WriteOutcome.toUnknownOutcome(e)
@@ -483,16 +386,15 @@ final class Transaction {
     }
 
     /** Commits the DDL and the buffered writes. */
-    private void commitChanges(boolean isFinal) {
+    private void commitChanges(boolean isBlock) {
         long startNanos = System.nanoTime();
-        if (hasSchemaChanges()) {
-            retryGuard.checkCommit(isFinal);
+        if (schemaChanges.getStepCount() > 0) {
+            retryGuard.checkCommit(isBlock);
             cuts.releaseSharedCut();
             if (writes == null) {
                 commitOrder.commitSchemaChanges();
             } else {
-                commitOrder.prepareCommit(writes);
-                commitOrder.commitAll(writes, true, writes::commitReportedCounts);
+                commitOrder.commitAll(writes);
             }
         } else if (writes != null) {
             writes.commitReportedCounts();
@@ -555,8 +457,7 @@ final class Transaction {
 
     private void releaseResources() {
         hasRunQuery = false;
-        hasCopiedRows = false;
-        hasLeftCopyCut = false;
+        messageCutGuard.clear();
         cursors.closeUncommitted();
         savepoints.clear();
         schemaChanges.rollBackTo(0);

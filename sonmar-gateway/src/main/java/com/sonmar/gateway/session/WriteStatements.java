@@ -47,13 +47,13 @@ record WriteStatements(GatewaySession session) {
             case BoundStatement.Insert insert ->
                 transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
             case BoundStatement.Update update -> {
-                session.getCuts().checkNoTransactionCut("UPDATE");
+                session.getTransaction().checkNoBlockCut("UPDATE");
                 checkTargetSource(update.source(), "UPDATE");
                 yield transaction.addWrite(
                         "UPDATE ", new WriteCommand.Update(update.table(), bindPlan(update.source(), values)), options);
             }
             case BoundStatement.Delete delete -> {
-                session.getCuts().checkNoTransactionCut("DELETE");
+                session.getTransaction().checkNoBlockCut("DELETE");
                 checkTargetSource(delete.source(), "DELETE");
                 yield transaction.addWrite(
                         "DELETE ", new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values)), options);
@@ -139,7 +139,7 @@ record WriteStatements(GatewaySession session) {
 
     private void checkSource(PlanNode source, String statementName) {
         if (!Plans.listScannedTables(source).isEmpty()) {
-            session.getCuts().checkNoTransactionCut(statementName);
+            session.getTransaction().checkNoBlockCut(statementName);
             checkNoSessionCut(statementName);
         }
     }
@@ -171,7 +171,7 @@ record WriteStatements(GatewaySession session) {
                                 .toList());
         };
         if (action != null) {
-            session.getCuts().checkNoTransactionCut("ON CONFLICT");
+            session.getTransaction().checkNoBlockCut("ON CONFLICT");
         }
         return new WriteCommand.Insert(insert.table(), bindPlan(insert.source(), values), action);
     }

@@ -39,12 +39,9 @@ public final class SystemTables {
      * A table that {@code plan} reads twice is computed once.
      */
     public PlanNode inlineRows(PlanNode plan, SystemContext context) {
-        return isReadBy(plan) ? inlineRows(plan, _ -> true, context, new HashMap<>()) : plan;
-    }
-
-    /** Returns whether {@code plan} reads a system table. */
-    public boolean isReadBy(PlanNode plan) {
-        return Plans.containsNode(plan, node -> findReadTable(node) != null);
+        return Plans.containsNode(plan, node -> findReadTable(node) != null)
+                ? inlineRows(plan, _ -> true, context, new HashMap<>())
+                : plan;
     }
 
     private PlanNode inlineRows(

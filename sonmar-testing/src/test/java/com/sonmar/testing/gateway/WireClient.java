@@ -15,9 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A connection that sends any bytes to a gateway. */
-final class WireClient implements AutoCloseable {
+public final class WireClient implements AutoCloseable {
     static final int CANCEL_REQUEST_CODE = 80_877_102;
-    static final byte[] STARTUP = createUntypedMessage(
+    public static final byte[] STARTUP = createUntypedMessage(
             3 << 16, "user", "sonmar", "database", "sonmar", "options", "-c statement_timeout=120s", "");
     private static final int READ_TIMEOUT_MILLIS = 60_000;
 
@@ -27,14 +27,16 @@ final class WireClient implements AutoCloseable {
     record Message(char type, byte[] body) {}
 
     WireClient(TestCluster cluster, String gatewayName) throws IOException {
-        socket = new Socket(
-                InetAddress.getLoopbackAddress(),
-                cluster.getProcesses().getNode(gatewayName).sqlPort());
+        this(cluster.getProcesses().getNode(gatewayName).sqlPort());
+    }
+
+    public WireClient(int sqlPort) throws IOException {
+        socket = new Socket(InetAddress.getLoopbackAddress(), sqlPort);
         socket.setSoTimeout(READ_TIMEOUT_MILLIS);
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     }
 
-    static byte[] createMessage(char type, Object... fields) {
+    public static byte[] createMessage(char type, Object... fields) {
         return Bytes.concat(new byte[] {(byte) type}, createUntypedMessage(fields));
     }
 
@@ -51,14 +53,28 @@ final class WireClient implements AutoCloseable {
         return Bytes.concat(Ints.toByteArray(Integer.BYTES + body.length), body);
     }
 
-    void sendBytes(byte[] bytes) throws IOException {
+    public void sendBytes(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);
     }
 
     /** Returns the body of the next message of {@code type}. */
-    byte[] readUntil(char type) throws IOException {
+    public byte[] readUntil(char type) throws IOException {
         Message message = readMessage(input.readUnsignedByte());
         return message.type() == type ? message.body() : readUntil(type);
+    }
+
+    /** Reads up to ReadyForQuery, and returns the fields of the errors, each with its type as the first character. */
+    public List<String> readErrorFields() throws IOException {
+        List<String> fields = new ArrayList<>();
+        while (true) {
+            Message message = readMessage(input.readUnsignedByte());
+            if (message.type() == 'Z') {
+                return fields;
+            }
+            if (message.type() == 'E') {
+                fields.addAll(List.of(new String(message.body(), StandardCharsets.UTF_8).split("\0")));
+            }
+        }
     }
 
     /** Ends the output, and returns all messages until the gateway closes the connection. */

@@ -36,10 +36,10 @@ final class InProcessDatabase implements AutoCloseable {
     final RemoteLogClient log;
     final Archive archive;
     final SqlClient client;
+    final int sqlPort;
 
     private final InProcessCluster cluster;
     private final Map<String, String> endpoints;
-    private final int sqlPort;
     private volatile Consumer<String> uploadListener = _ -> {};
 
     InProcessDatabase(Path directory, Map<String, String> settings) throws SQLException {

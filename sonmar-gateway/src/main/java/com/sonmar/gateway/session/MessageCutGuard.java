@@ -1,0 +1,67 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteCommand;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Without BEGIN, a REPEATABLE READ message holds its cut only until it commits a change. This refuses a write at a later cut that could
+ * remove rows which an earlier copy or query has not read.
+ */
+final class MessageCutGuard {
+    private final Set<Long> copiedTableIds = new HashSet<>();
+    private final Set<Long> queriedTableIds = new HashSet<>();
+
+    /** The subsets that were read at a cut which the message has released. */
+    private final Set<Long> earlierCopiedTableIds = new HashSet<>();
+
+    private final Set<Long> earlierQueriedTableIds = new HashSet<>();
+
+    void recordQuery(long tableId) {
+        queriedTableIds.add(tableId);
+    }
+
+    void recordWrite(WriteCommand command) {
+        command.listSourceTables().stream()
+                .map(TableDefinition::id)
+                .filter(tableId -> tableId != command.table().id())
+                .forEach(copiedTableIds::add);
+    }
+
+    void recordCutRelease() {
+        earlierCopiedTableIds.addAll(copiedTableIds);
+        earlierQueriedTableIds.addAll(queriedTableIds);
+    }
+
+    /** Throws 0A000 if {@code command} is unsafe. If {@code isDeferred}, it is evaluated again at a later cut. */
+    void checkWrite(WriteCommand command, boolean isDeferred) {
+        TableDefinition table = command.table();
+        boolean replacesRows = command.readsTargetRows()
+                || (table.isKeyed() && command.listSourceTables().contains(table));
+        if ((replacesRows && (isDeferred ? copiedTableIds : earlierCopiedTableIds).contains(table.id()))
+                || (command instanceof WriteCommand.Delete
+                        && (isDeferred ? queriedTableIds : earlierQueriedTableIds).contains(table.id()))) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "in REPEATABLE READ, the write to table \"%s\" cannot use the cut at which this message has copied or queried that table, because it follows the message's own changes; use BEGIN, or another transaction",
+                    table.name());
+        }
+    }
+
+    /** Forgets the reads of tables that DDL empties, which {@code CopiedTableGuard} checks. */
+    void removeTables(Collection<Long> tableIds) {
+        copiedTableIds.removeAll(tableIds);
+        queriedTableIds.removeAll(tableIds);
+        earlierCopiedTableIds.removeAll(tableIds);
+        earlierQueriedTableIds.removeAll(tableIds);
+    }
+
+    void clear() {
+        copiedTableIds.clear();
+        queriedTableIds.clear();
+        earlierCopiedTableIds.clear();
+        earlierQueriedTableIds.clear();
+    }
+}

@@ -1,0 +1,97 @@
+package com.sonmar.testing.promises;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.testing.gateway.WireClient;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Other sessions' changes while a message with DDL waits for the input of its COPY. */
+class ConcurrentMessageTest extends TwoSessionFixture {
+    private static final String COPY = "COPY target FROM STDIN;";
+    private static final String RELOAD = "TRUNCATE target;" + COPY;
+    private static final String LIVE_INSERT = "INSERT INTO target VALUES (2, 20)";
+
+    private WireClient loader;
+
+    @BeforeEach
+    void openLoader() throws IOException {
+        loader = new WireClient(database.sqlPort);
+        loader.sendBytes(WireClient.STARTUP);
+        loader.readUntil('Z');
+    }
+
+    @AfterEach
+    void closeLoader() throws IOException {
+        loader.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RELOAD, "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY})
+    void reloadKeepsARowThatIsWrittenDuringItsLoad(String message) throws Exception {
+        second.execute("INSERT INTO target VALUES (9, 90)");
+        startMessage(message);
+        second.execute(LIVE_INSERT);
+        assertThat(finishMessage()).isEmpty();
+        assertRows("target", "1:10 2:20");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a block's TRUNCATE takes effect at COMMIT", withExceptions = AssertionError.class)
+    void reloadInABlockKeepsARowThatIsWrittenDuringItsLoad() throws Exception {
+        startMessage("BEGIN;" + RELOAD + "COMMIT");
+        second.execute(LIVE_INSERT);
+        finishMessage();
+        assertRows("target WHERE id = 2", "2:20");
+    }
+
+    @Test
+    void reloadReadsItsRowsAfterAChangeOfAnotherTable() throws Exception {
+        startMessage(RELOAD + "UPDATE target SET n = n + 1");
+        second.execute("ALTER TABLE source ADD m int");
+        assertThat(finishMessage()).isEmpty();
+        assertRows("target", "1:11");
+    }
+
+    @Test
+    void rotationCopiesARowThatIsWrittenDuringItsLoad() throws Exception {
+        startMessage("ALTER TABLE source RENAME TO first_copy; CREATE TABLE source (id int, n bigint);"
+                + "INSERT INTO target TABLE first_copy;" + COPY);
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        assertThat(finishMessage()).isEmpty();
+        assertRows("source", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE source ADD IF NOT EXISTS m int;",
+                "COMMENT ON TABLE target IS 'raw'; ALTER TABLE source ADD IF NOT EXISTS m int;",
+                "COMMENT ON TABLE target IS 'raw'; CREATE TABLE IF NOT EXISTS first_copy (id int);"
+            })
+    void sessionsRunTheSameConditionalDdl(String script) throws Exception {
+        startMessage(script + COPY);
+        second.execute(script);
+        assertThat(finishMessage()).isEmpty();
+        assertRows("target", "1:10");
+    }
+
+    private void startMessage(String sql) throws IOException {
+        loader.sendBytes(WireClient.createMessage('Q', sql));
+        loader.readUntil('G');
+    }
+
+    /** Sends one row, and returns the fields of the message's error, if any. */
+    private List<String> finishMessage() throws IOException {
+        loader.sendBytes(WireClient.createMessage('d', (Object) "1\t10\n".getBytes(UTF_8)));
+        loader.sendBytes(WireClient.createMessage('c'));
+        return loader.readErrorFields();
+    }
+}
