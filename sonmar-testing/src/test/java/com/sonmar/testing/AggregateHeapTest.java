@@ -62,6 +62,13 @@ class AggregateHeapTest {
     }
 
     @Test
+    void buildsJsonObjectWithManyKeys() throws SQLException {
+        assertThat(cluster.queryRows("""
+                        SELECT length(jsonb_object_agg(md5(n::text), 12345)::text)
+                        FROM generate_series(1, 1100000) n""")).containsExactly(List.of(Integer.toString(43 * 1_100_000)));
+    }
+
+    @Test
     void refusesAJsonTreeThatExceedsTheHeap() throws SQLException {
         String query =
                 "SELECT jsonb_array_length(jsonb_agg(('[' || repeat('{},', 99) || '{}]')::jsonb)) FROM generate_series(1, %d) n";

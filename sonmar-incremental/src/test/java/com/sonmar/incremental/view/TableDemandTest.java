@@ -11,10 +11,30 @@ import com.sonmar.incremental.request.CacheRequest.CubePurpose;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TableDemandTest {
+    private static final String PANEL = "SELECT %s FROM events WHERE t > now() - interval '%d days' AND store = %d";
+
+    @Test
+    void oneViewReadsAheadForAllWithItsCubeAndTimes(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28)) {
+            TableDemand demand = new TableDemand();
+            List<ViewPlan> plans = IntStream.range(0, 50)
+                    .mapToObj(store -> tables.planView(PANEL.formatted("count(*)", 2, store), TableFixture.NOW))
+                    .toList();
+            plans.forEach(demand::recordRequest);
+
+            assertThat(plans.stream().filter(plan -> demand.takeReadAheadTurn(plan, CubePurpose.READ_AHEAD)))
+                    .hasSize(1);
+            assertThat(List.of(PANEL.formatted("count(*)", 3, 1), PANEL.formatted("sum(amount)", 2, 1)))
+                    .allMatch(panel ->
+                            demand.takeReadAheadTurn(tables.planView(panel, TableFixture.NOW), CubePurpose.READ_AHEAD));
+        }
+    }
+
     @Test
     void onePercentilePanelReadsItsHistoryAhead(@TempDir Path directory) throws IOException {
         try (TableFixture tables = new TableFixture(directory, 1 << 28)) {

@@ -98,6 +98,17 @@ class RefreshRuleTest {
         }
     }
 
+    /** The bound alternates between NULL and a time, so the same rows leave and enter the filter. */
+    @Test
+    void boundThatBecomesNullChangesEveryRow() throws SQLException {
+        String panel = "SELECT count(*) FILTER (WHERE t < CASE WHEN extract(microseconds FROM now()) % 2000 < 1000"
+                + " THEN now() END) FROM events";
+        for (int index = 0; index < 40; index++) {
+            checker.execute(writeInsert("events", index, index));
+            checker.checkRefresh(panel);
+        }
+    }
+
     /** The earliest times of the expiring bucket are all that its minimum has counted. */
     @Test
     void expiringBucketThatForgetsItsExtremumIsCountedAgainAlone() throws SQLException {
