@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +23,7 @@ class RenameCommitTest extends TwoSessionFixture {
     private static final String SECOND_INSERT = "INSERT INTO source VALUES (2, 20);";
     private static final String LOAD = "INSERT INTO target VALUES (2, 20);";
     private static final String AUDIT = "INSERT INTO second_copy VALUES (1);";
+    private static final String SPLIT_LOAD = LOAD + AUDIT + "INSERT INTO target VALUES (3, 30);";
 
     @AfterEach
     void dropViews() throws SQLException {
@@ -159,6 +161,32 @@ class RenameCommitTest extends TwoSessionFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "TRUNCATE target;" + SPLIT_LOAD + "DROP TABLE source;" + PUBLISH,
+                "DROP TABLE target; CREATE TABLE target (id int); ALTER TABLE target ADD n bigint;" + SPLIT_LOAD
+                        + RENAME + PUBLISH
+            })
+    void keepsTheLiveTableDuringALoadThatNeedsEarlierDdl(String refresh) throws SQLException {
+        assertInterruptedLoadKeepsLiveTable(refresh);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ALTER TABLE is replayed by name, so it needs the swap",
+            withExceptions = AssertionError.class)
+    void publishesAnAlteredNewTableOnlyAfterItsLoad() throws SQLException {
+        assertInterruptedLoadKeepsLiveTable(RENAME + "CREATE TABLE source (id int); ALTER TABLE source ADD n bigint;"
+                + SPLIT_LOAD.replace("target", "source"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the TRUNCATE is committed with all earlier DDL", withExceptions = SQLException.class)
+    void dropsTheLiveTableOnlyAfterATruncatedOneIsLoaded() throws SQLException {
+        assertInterruptedLoadKeepsLiveTable("DROP TABLE source; TRUNCATE target;" + SPLIT_LOAD + PUBLISH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "CREATE OR REPLACE VIEW live AS TABLE target",
                 "DROP VIEW live; CREATE VIEW live AS TABLE target",
                 "CREATE VIEW inner_view AS TABLE target; CREATE OR REPLACE VIEW live AS TABLE inner_view",
@@ -192,6 +220,15 @@ class RenameCommitTest extends TwoSessionFixture {
         first.execute("ROLLBACK");
         first.execute(change);
         first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; COMMIT");
+    }
+
+    /** The commit of {@code refresh} fails between the two inserts of its load. */
+    private void assertInterruptedLoadKeepsLiveTable(String refresh) throws SQLException {
+        first.execute("CREATE TABLE second_copy (id int);" + FIRST_INSERT);
+        first.execute("BEGIN;" + refresh);
+        second.execute("DROP TABLE second_copy");
+        assertThatThrownBy(() -> first.execute("COMMIT")).hasMessageContaining("second_copy");
+        assertRows("source", "1:10");
     }
 
     private void assertLoadPrecedesSwap(String relation, String refresh) throws SQLException {
