@@ -98,6 +98,16 @@ class MessageRollbackTest extends TwoSessionFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "the DELETE's first cut precedes the second TRUNCATE", withExceptions = SQLException.class)
+    void retriedPipelineRepeatsTheDeleteAfterItsReload() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.execute("TRUNCATE target;" + SET_KEY + "INSERT INTO target VALUES (1, 1), (7, 7);"
+                    + "SET sonmar.idempotency_key = 'second'; DELETE FROM target WHERE id IN (SELECT id FROM source)");
+            assertRows("target", "7:7");
+        }
+    }
+
+    @Test
     void queryReportsNoPreviewedRowCount() throws SQLException {
         client.execute("TRUNCATE source, target; INSERT INTO source SELECT g, g FROM generate_series(1, 20000) g;"
                 + "INSERT INTO target SELECT * FROM source WHERE random() < 0.5; SELECT 'done'");
