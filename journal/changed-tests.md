@@ -58,3 +58,33 @@ The cases expect the same rows, but are weaker about completion: a retried copy 
 | `interruptedMigrationIsCompletedByItsRemainingStatement` | Stricter: it also checks both columns after the refusal. | That the retry completes the migration. The client sends the remaining `DROP` itself. |
 
 Another model checked `5a96c728`'s change of `SchemaCommitTest.retryDoesNotTruncateRowsThatItsFirstAttemptHasNotCopied` from `40001` to `0A000`, and found it as strict.
+
+## From `6c8c0221` to `ae85d2ae`
+
+A model that wrote none of these changes read their removed and changed test lines, including edits of tests that were added in between. Its runs were on 32 shared cores, at load averages of about 100 to 290.
+
+| Eased, and repaired | Change | Repair |
+| --- | --- | --- |
+| `TableDemandTest` | `4fbdc1dc` overwrote the test that one view reads ahead for all with its cube. | Restored. It passed. |
+| `AggregateHeapTest` | `6321936d` replaced an object of 1,100,000 keys by one with large values. | It has both. The restored case passed. |
+| `RefreshRuleTest` | `62c8d780` removed a case that also passed without its fix. | Restored, since it checks answers. It passed. |
+
+| Less strict, and kept | Change | Verdict |
+| --- | --- | --- |
+| `ViewHeapTest` | `affa2fa6` turned its skip into a failure, and removed its limit of 50 s. `b6d0fb05` raised the timeouts for workers and sessions from 1.5 s and 8 s to 1 min and 2 min. | It no longer shows that the panels succeed at the defaults. It failed without the fix. With the defaults it passed 3 of 3 runs, so the need is not shown, but three runs do not exclude a flaky test. |
+| `LogReplyHeapTest` | `44e97112` turned its skips into failures, and raised two timeouts to 5 min. | The workload and heaps are unchanged. Both cases failed without the fix, with `OutOfMemoryError`. With the default timeouts, 1 of 2 runs of the first case failed with an unavailable shard, so success at the defaults is not established. |
+| `MessageRollbackTest`, `DestructiveRetryTest` | `189c7f27` [undid a fix](bug-failed-message-keeps-truncate.md). It removed 20 cases of a failed message and one of `ROLLBACK`, and the pipeline runs of three retries. | The bugs are open again, with known issues and four new expected failures. The removed cases are in `42fd0c1f`. |
+| `CatalogGrowthTest` | `3047dc00` removed the expected failure that a version is small. | Versions are still large. The new tests check a refusal at a bound instead. |
+| `DerivedNumericTest` | A stored quotient need not be an Iceberg decimal. | That is a known issue with an expected failure. Values that were refused must now be exact, and `schema-changes.sql` compares the text again. The case `round(x, count(*)::int)` is gone. |
+
+| As strict | Reason |
+| --- | --- |
+| `CatalogGrowthTest`'s compression | The limit is an eighth of the encoded entry instead of the first version, which is now compressed too. |
+| `DatabaseReplacementTest` | It follows the new name of a verified copy, and a new case checks that an unverified one is not installed. |
+| `AggregateHeapTest`'s pivot and concurrent trees | The pivot has 800 columns instead of 200. The trees' test can now fail, and checks each outcome. It accepts `53200` if one query succeeds. |
+| `GatewayHeapTest` | Equal texts are now shared, so its portals have distinct texts of the same size. |
+| `EnsembleDivergenceTest`, `EnsembleScrubTest`, `ReevaluatedScanTest`, `SpillingQueryTest`, `WriteHeapTest` | They gain cases or lose expected-failure marks. Changed expectations of re-evaluation are [reviewed above](#re-evaluation). |
+| `SchemaChangeTest` | `189c7f27` reverted its only change. |
+| The simulation's `Tables` | Its files have the same content, and are not rewritten. No seed or fault changed. |
+| `StoredSources`, `FakeSession`, `WireClient`, `AlteredRetryTest`, `EventProducerTest`, `OffloadStoreTest`, `PartitionHistoryTest`, the tests of views | They follow new signatures or move a helper. No assertion changed. |
+| `OpenBugTest` | It had no script left to run. |
