@@ -17,4 +17,4 @@
 - **Test:** `LogReplyHeapTest`, `ReplyBudgetTest`.
 - **Other servers:** The object store streams each reply through 128 KiB. A worker's result pages, of about 8 MiB for each scan, reserve nothing once they are taken; that is open.
   A worker with a heap of 256 MiB exited with `Java heap space` under 64 concurrent `SELECT id, repeat(body, 250)` with results of 16 MB each, once with a paused gateway and once without.
-  Whether the pages or the evaluation filled the heap was not determined, and there is no test yet.
+  See [its own entry](bug-concurrent-wide-results-kill-worker.md).
