@@ -115,15 +115,18 @@ class LargeQueryTest {
         assertThat(startQuery("SELECT sum(octet_length(repeat(digest, 2000)))" + rows)
                         .get())
                 .containsExactly(toRow(20_000L * 64_000));
+        // The arguments of 8,192 rows together exceed the limit on long values.
+        assertThat(startQuery("SELECT length(max(repeat(digest, 10000))) FROM items WHERE id < 9000")
+                        .get())
+                .containsExactly(toRow(320_000));
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
-            for (String sql : List.of(
-                    "SELECT length(replace(repeat('a', 5000), 'a', repeat('b', 1000000)))",
-                    "SELECT max(repeat(digest, 10000)) FROM items",
-                    "SELECT id, max(repeat('a', 1000000)) FROM items GROUP BY id",
-                    "SELECT lag(repeat('a', 1000000)) OVER (ORDER BY id)" + rows)) {
-                client.assertFails("53200", sql);
-            }
+            client.assertFails("53200", "SELECT length(replace(repeat('a', 5000), 'a', repeat('b', 1000000)))");
+            client.assertFails("53200", "SELECT lag(repeat('a', 1000000)) OVER (ORDER BY id)" + rows);
         }
+        assertThat(startQuery(
+                                "SELECT sum(length(m)) FROM (SELECT max(repeat('a', 1000000)) m FROM items WHERE id < 600 GROUP BY id) g")
+                        .get())
+                .containsExactly(toRow(600L * 1_000_000));
         assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 
