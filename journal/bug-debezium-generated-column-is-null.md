@@ -18,5 +18,5 @@
   A source that read its snapshot under an earlier release, or starts after it, has not seen one either.
 - If the two rows of a key have equal values, `c 2, d 2` is also what a row emits that moves to key 2 and on. Only the key's previous event tells them apart. The check sees about the last 8,192 records, and fewer after a restart.
   Searching the whole topic would read it again for each batch of the usual renumbering by way of negative keys, and retention may have removed that event.
-- The check also misses an update of the older row, a key with events in several partitions, a delete that compaction has removed, and databases other than PostgreSQL.
+- The check also misses an update of the older row, [a topic with several partitions](bug-debezium-routed-key-update-keeps-deleted-row.md), a delete that compaction has removed, and databases other than PostgreSQL.
   Of the create events before a batch, it compares one.

@@ -14,11 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the delete events that would remove another row than their own. With a deferrable primary key, a transaction can create a second
- * row with a key, and then delete the first.
+ * row with a key, and then delete the first. The result is valid only for a topic with one partition.
  */
 final class DuplicateKeyCheck {
     private final Map<HashCode, KeyScan> scansByKey = new HashMap<>();
     private final Map<Integer, Long> startOffsets;
+
+    /** The offsets from {@code rangeStart} to {@code rangeEnd} are consecutive, and each has a change of a known key. */
+    private long rangeStart = -1;
+
+    private long rangeEnd = -1;
 
     /** A create event, and the key's next event, which is a delete of the same transaction. */
     private static final class Candidate {
@@ -35,21 +40,18 @@ final class DuplicateKeyCheck {
             return create.isKeyUpdate() || delete.isKeyUpdate();
         }
 
-        /** An event that was sent again has no higher position, and a plain insert may follow an unseen TRUNCATE. */
+        /** A plain insert may follow an unseen TRUNCATE. */
         boolean followsExistingRow() {
             return isKeyUpdate()
                     && previous != null
                     && !previous.removesRow()
-                    && previous.position() instanceof SourcePosition earlier
-                    && create.position() instanceof SourcePosition later
-                    && earlier.hasLowerGlobalPosition(later);
+                    && hasAscendingPositions(previous, create);
         }
     }
 
     private static final class KeyScan {
         private final List<Candidate> candidates = new ArrayList<>(0);
         private @Nullable RowChange next;
-        private boolean hasSeveralPartitions;
     }
 
     DuplicateKeyCheck(List<RowChange> batch, Map<Integer, Long> startOffsets) {
@@ -65,22 +67,30 @@ final class DuplicateKeyCheck {
 
     /** Takes each partition's changes in descending order of offset. */
     void addChange(RowChange change) {
+        if (change.keyHash() == null) {
+            return;
+        }
+        if (change.offset() != rangeStart - 1) {
+            rangeEnd = change.offset();
+        }
+        rangeStart = change.offset();
         KeyScan scan = scansByKey.get(change.keyHash());
         if (scan == null) {
             return;
         }
         RowChange next = scan.next;
         scan.next = change;
-        if (next == null) {
+        // A TRUNCATE, or an event that compaction has removed, may have changed the row in between.
+        if (next == null || next.offset() > rangeEnd) {
             return;
         }
-        scan.hasSeveralPartitions |= next.partition() != change.partition();
-        if (!scan.candidates.isEmpty() && scan.candidates.getLast().previous == null) {
+        if (!scan.candidates.isEmpty() && scan.candidates.getLast().create.equals(next)) {
             scan.candidates.getLast().previous = change;
         }
         if (change.kind() == RowChange.Kind.CREATE
                 && next.kind() == RowChange.Kind.DELETE
                 && next.transactionId() == change.transactionId()
+                && hasAscendingPositions(change, next)
                 && isInBatch(next)) {
             scan.candidates.add(new Candidate(change, next));
         }
@@ -96,7 +106,7 @@ final class DuplicateKeyCheck {
         Set<RowChange> deletes = new HashSet<>();
         int earlierCreateCount = 0;
         for (KeyScan scan : scansByKey.values()) {
-            for (Candidate candidate : scan.hasSeveralPartitions ? List.<Candidate>of() : scan.candidates) {
+            for (Candidate candidate : scan.candidates) {
                 if (candidate.followsExistingRow()) {
                     deletes.add(candidate.delete);
                 } else if (isInBatch(candidate.create) || earlierCreateCount++ == 0) {
@@ -110,6 +120,14 @@ final class DuplicateKeyCheck {
             }
         }
         return deletes;
+    }
+
+    /** Returns false if {@code second} may be an earlier event that Debezium has sent again. */
+    private static boolean hasAscendingPositions(RowChange first, RowChange second) {
+        return first.position() instanceof SourcePosition earlier
+                && second.position() instanceof SourcePosition later
+                && earlier.hasLowerGlobalPosition(later)
+                && earlier.isCertainlyBefore(later);
     }
 
     private boolean isInBatch(RowChange change) {

@@ -157,6 +157,10 @@ final class LateChangeFilter {
                             .map(records::get)
                             .or(() -> ranges.findLastRecord(change.partition(), change.offset(), change.offset() + 1));
             Set<RowChange> deletes = duplicates.findDeletes(events, findRecord);
+            // Another partition, even one that the task does not read yet, may still receive earlier events of the key.
+            if (deletes.isEmpty() || inspector.describeTopic().partitionCount() > 1) {
+                return Set.of();
+            }
             deletes.stream()
                     .findAny()
                     .flatMap(findRecord)

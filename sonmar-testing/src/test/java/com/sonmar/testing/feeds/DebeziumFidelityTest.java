@@ -16,6 +16,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A Debezium source reports events that show a column that is not streamed, or two rows with one key. */
 class DebeziumFidelityTest extends KafkaFixture {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String ROW = "{'id': 2, 'note': 'a', 'total': 10}";
+    private static final String OTHER_ROW = "{'id': 2, 'note': 'b', 'total': 20}";
 
     private final List<ProducerRecord<String, String>> records = new ArrayList<>();
     private String name = "";
@@ -131,9 +133,75 @@ class DebeziumFidelityTest extends KafkaFixture {
         assertThat(queryText("SELECT count(*) FROM transient_rows")).isEqualTo("0");
     }
 
+    /** The update and the delete of the key's former row are delayed in another partition. */
+    @Test
+    void aDeleteIsAppliedIfAnotherPartitionMayHaveEventsOfItsKey() throws Exception {
+        createObjects("routed", 2);
+        addEvent("c", 1, ROW);
+        addEvent("c", 4, ROW);
+        addEvent("d", 4, ROW);
+        markKeyUpdate();
+
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("SELECT count(*) FROM routed")).isEqualTo("0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "another partition may have events of the key", withExceptions = AssertionError.class)
+    void aDeleteOfTheOlderOfTwoRowsInATopicWithTwoPartitionsIsReported() throws Exception {
+        createObjects("partitioned", 2);
+        addEvent("c", 2, ROW);
+        addEvent("d", 2, OTHER_ROW);
+
+        assertThat(loadRecords()).contains("DEFERRABLE");
+    }
+
+    @Test
+    void aRepeatedTransactionThatReplacesARowIsNoError() throws Exception {
+        createObjects("repeated");
+        addEvent("d", 2, OTHER_ROW);
+        addTombstone();
+        addEvent("c", 2, ROW);
+        records.addAll(List.copyOf(records));
+
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("TABLE repeated")).isEqualTo("2 a 10");
+    }
+
+    /** An insert that waits for a key is logged before it waits, so a later transaction can have the lower LSN. */
+    @Test
+    void aRepeatedCreateDoesNotFollowTheRowOfALaterTransaction() throws Exception {
+        createObjects("interleaved");
+        addEvent("c", 2, ROW, 20, 10);
+        addEvent("d", 2, ROW, 30, 10);
+        markKeyUpdate();
+        var repeatedRecords = List.copyOf(records);
+        addEvent("c", 3, ROW, 15, 40);
+        records.addAll(repeatedRecords);
+
+        assertThat(loadRecords()).isEqualTo("null");
+    }
+
+    @Test
+    void aCreateAfterATruncationDoesNotFollowAnExistingRow() throws Exception {
+        createObjects("truncated");
+        addEvent("c", 1, ROW);
+        records.add(new ProducerRecord<>(name, null, "{\"op\": \"t\", \"source\": {\"txId\": 2, \"lsn\": 1}}"));
+        addEvent("c", 3, ROW);
+        addEvent("d", 3, ROW);
+        markKeyUpdate();
+
+        assertThat(loadRecords()).doesNotContain("DEFERRABLE");
+        assertThat(queryText("SELECT count(*) FROM truncated")).isEqualTo("0");
+    }
+
     private void createObjects(String tableName) throws Exception {
+        createObjects(tableName, 1);
+    }
+
+    private void createObjects(String tableName, int partitionCount) throws Exception {
         name = tableName;
-        broker.createTopic(name, 1);
+        broker.createTopic(name, partitionCount);
         cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, note text, total bigint)");
         createSource(name, ", format = 'debezium'");
     }
@@ -142,8 +210,13 @@ class DebeziumFidelityTest extends KafkaFixture {
         cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = " + isPaused + ")");
     }
 
-    /** Of the fields of {@code image}, only {@code note} is optional. */
     private void addEvent(String operation, int transactionId, String image) throws IOException {
+        addEvent(operation, transactionId, image, recordCount + records.size(), 0);
+    }
+
+    /** Of the fields of {@code image}, only {@code note} is optional. */
+    private void addEvent(String operation, int transactionId, String image, int lsn, int previousCommitLsn)
+            throws IOException {
         var row = JSON.readTree(image.replace('\'', '"'));
         ObjectNode event = JSON.createObjectNode();
         var fields = event.putObject("schema")
@@ -157,7 +230,10 @@ class DebeziumFidelityTest extends KafkaFixture {
                 .put("optional", field.equals("note")));
         ObjectNode payload = event.putObject("payload").put("op", operation);
         payload.set(operation.equals("d") ? "before" : "after", row);
-        payload.putObject("source").put("txId", transactionId).put("lsn", recordCount + records.size());
+        payload.putObject("source")
+                .put("txId", transactionId)
+                .put("lsn", lsn)
+                .put("sequence", "[\"%d\",\"%d\"]".formatted(previousCommitLsn, lsn));
         records.add(new ProducerRecord<>(name, "{\"id\": " + row.get("id") + "}", event.toString()));
     }
 
