@@ -21,7 +21,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -103,7 +102,7 @@ final class PartAppender {
             catalogVersion = catalog.getVersion();
         } else {
             // The rows may have been read after the DDL, in which case no leader refuses them.
-            outcome.getNameGuard().checkNames(context.cuts().getCatalog(), parts, outcome.isRetry());
+            context.checkNames(context.cuts().getCatalog(), parts, isConditional, outcome);
             // The lock's barrier makes the leaders refuse version 0, and the refresh then waits for the lock.
             catalogVersion = readVersion.isWriteLocked() ? 0 : readVersion.cut().catalogVersion();
         }
@@ -139,8 +138,7 @@ final class PartAppender {
     static void appendChecked(
             WriteContext context, TableDefinition table, List<Append> appends, LongConsumer checkCatalogVersion) {
         WriteOutcome outcome = new WriteOutcome();
-        // A source refers to its table by ID, and must complete its batch.
-        outcome.getNameGuard().exemptTables(Set.of(table.id()));
+        outcome.getNameGuard().markStream();
         PartAppender appender = new PartAppender(context, table, appends, outcome, false, null);
         appender.checkCatalogVersion = checkCatalogVersion;
         try {
@@ -206,7 +204,16 @@ final class PartAppender {
             hasArchiveChanged = true;
             return;
         }
+        if (catalog.isNameReused(table)) {
+            // The check depends on whether a part is stored.
+            List<Completion> received = waitForInFlightParts();
+            completions.addAll(received);
+            inFlightCount = received.size();
+        }
         context.checkNoValueLost(catalog, parts, outcome);
+        if (isConditional && readVersion != null) {
+            context.checkNames(catalog, parts, true, outcome);
+        }
         catalogVersion = catalog.getVersion();
         if (catalogVersion == staleVersion) {
             // The leader has accepted a barrier that is not committed yet.
@@ -254,6 +261,7 @@ final class PartAppender {
             inFlightCount--;
             if (!(completion.result() instanceof AppendResult.Refused)) {
                 outcome.markPossiblyWritten();
+                outcome.getNameGuard().recordStartedWrite(table.id());
             }
             return completion;
         } catch (InterruptedException e) {
@@ -262,9 +270,11 @@ final class PartAppender {
         }
     }
 
-    private void waitForInFlightParts() {
+    private List<Completion> waitForInFlightParts() {
+        List<Completion> received = new ArrayList<>();
         while (inFlightCount > 0) {
-            takeCompletion();
+            received.add(takeCompletion());
         }
+        return received;
     }
 }

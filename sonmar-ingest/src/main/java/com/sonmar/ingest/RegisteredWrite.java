@@ -452,6 +452,7 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                     request.getClientKey());
         }
         outcome.markRetry();
+        outcome.getNameGuard().recordStartedWrite(table.id());
         try {
             return evaluateRetry(earlier);
         } catch (SonmarException e) {

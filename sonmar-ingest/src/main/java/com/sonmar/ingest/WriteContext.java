@@ -84,7 +84,12 @@ record WriteContext(
                 throw outcome.createLostValueError(column.name(), table.name());
             }
         }
-        outcome.getNameGuard().checkNames(catalog, parts, outcome.isRetry());
+        checkNames(catalog, parts, false, outcome);
+    }
+
+    /** See {@link ReusedNameGuard#checkNames}. */
+    void checkNames(Catalog catalog, List<Part> parts, boolean readsRows, WriteOutcome outcome) {
+        outcome.getNameGuard().checkNames(catalog, parts, readsRows, new WriteLocks(lockWaiter.store()), outcome);
     }
 
     static void checkNotTruncated(Catalog catalog, TableDefinition table) {

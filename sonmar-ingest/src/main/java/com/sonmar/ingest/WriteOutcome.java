@@ -77,6 +77,14 @@ public final class WriteOutcome {
         return permanentError;
     }
 
+    /** Returns the error for a partly stored write with a key, whose table was copied and replaced. */
+    SonmarException createReplacedTableError(String tableName) {
+        permanentError = SqlState.OBJECT_IN_USE.toException(
+                "relation \"%s\" was read and replaced after a part of the write may have been stored; a retry would store that part again, so load only the missing rows",
+                tableName);
+        return permanentError;
+    }
+
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);

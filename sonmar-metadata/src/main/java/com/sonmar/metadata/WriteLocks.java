@@ -43,6 +43,25 @@ public record WriteLocks(CatalogStore store) {
                 .toList();
     }
 
+    /**
+     * Returns whether the name of {@code table}, which is reused in {@code catalog}, was taken under a lock, and thus by a transaction that had read
+     * the table. A change whose version has expired counts too.
+     */
+    public boolean isReplacedUnderLock(TableDefinition table, Catalog catalog) {
+        try {
+            Catalog earlier = catalog;
+            for (long version = catalog.getVersion() - 1; earlier.isNameReused(table); version--) {
+                earlier = store.getVersion(version);
+            }
+            return earlier.isWriteLocked(table.id());
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return true;
+        }
+    }
+
     private boolean isDroppedUnderLock(
             TableDefinition table, Column column, long latestVersion, Predicate<WriteLock> isIgnored) {
         // A binary search for the last version before the drop. A table's ID is the version that created it.

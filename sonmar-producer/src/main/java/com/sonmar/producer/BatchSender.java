@@ -70,6 +70,10 @@ final class BatchSender {
                     return;
                 }
                 failure = request.uri() + " returned status " + status + ": " + response.body();
+                if (status == HttpURLConnection.HTTP_CONFLICT) {
+                    // The table was replaced after a part of the batch was stored, which a retry would store again.
+                    throw new DeliveryException(Outcome.UNKNOWN, failure);
+                }
                 if (status < HttpURLConnection.HTTP_INTERNAL_ERROR
                         && status != HttpURLConnection.HTTP_CLIENT_TIMEOUT
                         && status != 429) {

@@ -15,7 +15,7 @@ final class HttpFailure extends SonmarException {
         this.status = status;
     }
 
-    /** Returns the status of any error. It is 4xx only if nothing was written and the same request would fail again. */
+    /** Returns the status of any error. It is 4xx only if nothing was written and the same request would fail again, except 409: that write stays partial. */
     static int getStatus(SonmarException error) {
         if (error instanceof HttpFailure failure) {
             return failure.status;
@@ -25,6 +25,9 @@ final class HttpFailure extends SonmarException {
         }
         if (error.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
             return HttpURLConnection.HTTP_FORBIDDEN;
+        }
+        if (error.getState() == SqlState.OBJECT_IN_USE) {
+            return HttpURLConnection.HTTP_CONFLICT;
         }
         return switch (error.getState().getCode().substring(0, 2)) {
             case "28" -> HttpURLConnection.HTTP_UNAUTHORIZED;

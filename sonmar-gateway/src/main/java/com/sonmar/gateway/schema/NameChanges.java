@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * How one step of DDL changes what names denote for other sessions.
  *
  * @param renamedTableIds the tables whose name it changes, or from which it removes a column's name
- * @param publishedIds the relations that it makes readable under another name
+ * @param publishedIds the relations that it makes readable under another name, or in which it replaces a column
  * @param replacedIds the relations whose committed name it gives to another relation
  * @param replacedColumnIds by table ID, the columns whose committed name it gives to another column
  */
@@ -71,9 +71,13 @@ record NameChanges(
         if (!mapColumnIds(table).entrySet().containsAll(mapColumnIds(previous).entrySet())) {
             renamedTableIds.add(table.id());
         }
-        committed.findTable(table.id()).stream()
-                .flatMap(entry -> entry.definition().listReplacedColumns(table).stream())
-                .forEach(column -> replacedColumnIds.put(table.id(), column.id()));
+        committed.findTable(table.id()).ifPresent(entry -> {
+            List<Column> replaced = entry.definition().listReplacedColumns(table);
+            replaced.forEach(column -> replacedColumnIds.put(table.id(), column.id()));
+            if (!entry.definition().listReplacedColumns(previous).containsAll(replaced)) {
+                publishedIds.add(table.id());
+            }
+        });
     }
 
     private void addName(String name, long relationId, Catalog committed, Catalog next) {

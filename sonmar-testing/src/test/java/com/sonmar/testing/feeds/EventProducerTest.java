@@ -115,6 +115,26 @@ class EventProducerTest {
     }
 
     @Test
+    void aPartlyStoredBatchOfAReplacedTableIsNotSentAgain() throws Exception {
+        proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                requestCount.incrementAndGet();
+                exchange.sendResponseHeaders(409, -1);
+            }
+        });
+        proxy.start();
+        URI gateway = URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
+        try (EventProducer producer = new EventProducer(List.of(gateway), "replaced", new ProducerOptions())) {
+            producer.sendEvent("{\"id\": 1}");
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .returns(Outcome.UNKNOWN, DeliveryException::getOutcome);
+        }
+        assertThat(requestCount).hasValue(1);
+    }
+
+    @Test
     void anEventWithAnUnpairedSurrogateIsInvalid() throws Exception {
         cluster.execute("CREATE TABLE notes (note text)");
         String note = "a" + Character.toString(0x1F600);

@@ -19,6 +19,8 @@ class RenameCommitTest extends TwoSessionFixture {
     private static final String ROTATE = RENAME + CREATE;
     private static final String PUBLISH = "ALTER TABLE target RENAME TO source;";
     private static final String REPLACE_COLUMN = "ALTER TABLE source RENAME n TO m; ALTER TABLE source ADD n bigint;";
+    private static final String SWAP_COLUMN =
+            "UPDATE source SET m = n; ALTER TABLE source RENAME n TO old_n; ALTER TABLE source RENAME m TO n;";
     private static final String FIRST_INSERT = "INSERT INTO source VALUES (1, 10);";
     private static final String SECOND_INSERT = "INSERT INTO source VALUES (2, 20);";
     private static final String LOAD = "INSERT INTO target VALUES (2, 20);";
@@ -92,6 +94,32 @@ class RenameCommitTest extends TwoSessionFixture {
         first.assertFails("40001", "COMMIT");
         first.execute(write + "COMMIT");
         assertRows("(SELECT id, n FROM source) amounts", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE source SET n = NULL WHERE id = 1",
+                "INSERT INTO source VALUES (1, NULL) ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+            })
+    void refusesALateUpdateOfAReplacedColumnToNull(String write) throws SQLException {
+        first.execute(FIRST_INSERT + "ALTER TABLE source ADD m bigint");
+        first.execute("BEGIN;" + write);
+        second.execute("BEGIN;" + SWAP_COLUMN + "COMMIT");
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10:10");
+    }
+
+    @Test
+    void swapsAColumnInOnlyAfterItsBackfill() throws SQLException {
+        first.execute(FIRST_INSERT + "ALTER TABLE source ADD m bigint; CREATE TABLE second_copy (id int)");
+        first.execute("BEGIN;" + AUDIT + SWAP_COLUMN);
+        second.execute("DROP TABLE second_copy");
+        assertThatThrownBy(() -> first.execute("COMMIT")).hasMessageContaining("second_copy");
+        assertRows("(SELECT id, n FROM source) amounts", "1:10");
+
+        first.execute("BEGIN;" + SWAP_COLUMN + "COMMIT");
+        assertRows("(SELECT id, n, old_n FROM source) amounts", "1:10:10");
     }
 
     @ParameterizedTest
