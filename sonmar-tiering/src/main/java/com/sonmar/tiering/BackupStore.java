@@ -114,7 +114,7 @@ public final class BackupStore {
     }
 
     /** Returns whether {@code catalog} has each table and view of {@code stored}, with the same definition. */
-    private static boolean hasSameRelations(Catalog stored, Catalog catalog) {
+    static boolean hasSameRelations(Catalog stored, Catalog catalog) {
         return stored.getTables().stream()
                         .map(TableEntry::definition)
                         .allMatch(table -> catalog.findTable(table.id())

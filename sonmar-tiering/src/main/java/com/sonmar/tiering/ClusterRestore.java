@@ -54,7 +54,7 @@ public final class ClusterRestore {
     private final List<String> laterLogIds;
 
     /**
-     * Reads the backup and the disks, and changes nothing.
+     * Reads the backup and the disks, and changes nothing but to store a missing {@link InitialBackup}.
      *
      * @param metadata is connected to an unused ensemble
      * @param clusterId may be null if the store has only one cluster
@@ -68,9 +68,13 @@ public final class ClusterRestore {
             @Nullable String logId) {
         this.store = store;
         this.metadata = metadata;
-        BackupSelector backups = new BackupSelector(store, clusterId);
         metadata.checkUnused();
         List<Member> nodes = metadata.getMembership().getMembers(Role.LOG);
+        BackupSelector backups = new BackupSelector(
+                store,
+                InitialBackup.writeIfMissing(
+                                store, rpc, nodes, metadata.getClusterInfo().shardCount(), clusterId)
+                        .orElse(clusterId));
         CatalogBackup stored;
         if (logId != null) {
             stored = backups.getBackup(logId);
@@ -84,13 +88,14 @@ public final class ClusterRestore {
                     "the backup has %d shards; create the metadata nodes with %s=%1$d",
                     stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
-        source = backups.readAncestor(stored);
+        BackupListing listing = BackupListing.readListing(store, stored, base -> LogDisks.scanDisks(rpc, nodes, base));
+        source = backups.readAncestor(listing.stored());
         laterLogIds = backups.listStartedDescendants(stored);
-        disks = LogDisks.scanDisks(rpc, nodes, stored);
-        backup = stored.withCommits(disks.listCommits());
+        disks = listing.disks();
+        backup = listing.backup();
         maxUsedVersion = Math.max(backup.getVersion(), backups.getMaxVersion());
         catalog = backup.buildCatalog(backup.getVersion());
-        log = new RestoredLog(store, backup.cluster(), catalog, disks);
+        log = new RestoredLog(store, listing, catalog);
         log.requireEntries(catalog, log.getEndPositions());
         for (SavedCut cut : catalog.getSavedCuts()) {
             if (isComplete(cut)) {

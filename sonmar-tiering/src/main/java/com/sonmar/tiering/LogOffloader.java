@@ -79,9 +79,10 @@ final class LogOffloader {
         // A restore uses a register only with the log up to the positions that were stored with it.
         backUpRegisters.run();
         List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
-        processShards(
-                IntStream.range(0, ends.size()).toArray(),
-                (retention, shard) -> copyShard(shard, ends.get(shard), retention));
+        processShards(IntStream.range(0, ends.size()).toArray(), (retention, shard) -> {
+            copyShard(shard, ends.get(shard), retention);
+            context.offloadStore().deleteCorruptBackupIndexes(shard, ends.get(shard));
+        });
         context.backups().repairBackup(context.metadata());
         context.storeVerifier().writeHeartbeat();
     }

@@ -13,7 +13,6 @@ import com.sonmar.log.restore.RecoveredShard;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,19 +30,19 @@ final class RestoredLog {
     private final OffloadStore offloadStore;
     private final List<RecoveredShard> shards = new ArrayList<>();
     /** One listing of each shard's segments, because the source of a rehearsal adds more. */
-    private final List<List<SegmentRange>> segments = new ArrayList<>();
+    private final List<List<SegmentRange>> segments;
     /** The positions that some table lacks and that neither a segment nor a shard holds. */
     private final List<SegmentRange> lostRanges = new ArrayList<>();
 
     private final InheritedSegments neededSegments = new InheritedSegments();
     private final Multimap<SegmentRange, String> missingObjects = HashMultimap.create();
 
-    RestoredLog(ObjectStore store, ClusterInfo cluster, Catalog catalog, LogDisks disks) {
+    RestoredLog(ObjectStore store, BackupListing listing, Catalog catalog) {
         archive = new Archive(store);
-        offloadStore = new OffloadStore(store, cluster).forBackup(catalog.getVersion());
-        for (int shard = 0; shard < cluster.shardCount(); shard++) {
-            segments.add(offloadStore.listRanges(shard));
-            shards.add(recoverShard(shard, catalog, disks));
+        offloadStore = listing.offloadStore();
+        segments = listing.segments();
+        for (int shard = 0; shard < segments.size(); shard++) {
+            shards.add(recoverShard(shard, catalog, listing.disks()));
         }
     }
 

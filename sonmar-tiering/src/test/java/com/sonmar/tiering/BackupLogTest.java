@@ -8,9 +8,11 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.log.AppendRequest;
+import com.sonmar.log.ReadRequest;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import java.nio.file.Path;
@@ -93,6 +95,57 @@ class BackupLogTest {
             fixture.maintenance.backUpCluster();
 
             assertThat(name.readBackup(fixture.store).getVersion()).isEqualTo(name.version());
+        }
+    }
+
+    @Test
+    void restoreContinuesWithTheBackupThatTheListedSegmentsNeed(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            TableDefinition table = fixture.createTable(COLUMNS, List.of(), null);
+            fixture.maintenance.backUpCluster();
+            CatalogBackup selected = new BackupSelector(fixture.store, null).selectWithoutDisks();
+            TableDefinition truncated = table.withTruncateVersion(selected.getVersion() + 1);
+            CatalogEdit edit = CatalogEdit.forTable(fixture.readHead(table).withDefinition(truncated));
+            long version = fixture.metadata
+                    .getCatalogStore()
+                    .editCatalog(_ -> List.of(edit))
+                    .getVersion();
+            fixture.log
+                    .append(AppendRequest.of(0, table.id(), version, new byte[1], 1))
+                    .join();
+            fixture.maintenance.backUpCluster();
+
+            BackupListing listing =
+                    BackupListing.readListing(fixture.store, selected, _ -> new LogDisks(fixture.rpcClient, List.of()));
+
+            CatalogBackup backup = listing.backup();
+            assertThat(listing.segments().getFirst()).isNotEmpty();
+            assertThat(backup.buildCatalog(backup.getVersion())
+                            .getTable(table.id())
+                            .definition())
+                    .isEqualTo(truncated);
+        }
+    }
+
+    @Test
+    void backupProcedureDeletesACorruptIndexOfABackup(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            TableDefinition table = fixture.createTable(COLUMNS, List.of(), null);
+            fixture.log
+                    .append(AppendRequest.of(0, table.id(), table.id(), new byte[1], 1))
+                    .join();
+            fixture.store.write(
+                    fixture.store.toLocation(
+                            fixture.metadata.getClusterInfo().getObjectPrefix() + "/log/0/index-1/0-1"),
+                    new byte[100]);
+
+            fixture.maintenance.backUpCluster();
+
+            OffloadStore store =
+                    new OffloadStore(fixture.store, fixture.metadata.getClusterInfo()).forBackup(table.id());
+            assertThat(store.readEntries(new ReadRequest(0, 0, table.id(), 1000, Duration.ZERO))
+                            .entries())
+                    .hasSize(1);
         }
     }
 

@@ -22,6 +22,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.nodefixture.InProcessCluster;
 import com.sonmar.objectstore.ObjectStoreNode;
+import com.sonmar.rpc.RpcClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,7 @@ public final class TieringFixture implements AutoCloseable {
     public final ObjectStore store;
     public final Archive archive;
     public final MaintenanceClient maintenance;
+    final RpcClient rpcClient;
     private final InProcessCluster cluster;
     private final Map<String, String> storeSettings;
     private final ArchiveReader reader;
@@ -56,7 +58,8 @@ public final class TieringFixture implements AutoCloseable {
         store = new ObjectStore(new Settings(storeSettings));
         archive = new Archive(store);
         reader = new ArchiveReader(store, 0);
-        maintenance = new MaintenanceClient(client.rpcClient(), metadata);
+        rpcClient = client.rpcClient();
+        maintenance = new MaintenanceClient(rpcClient, metadata);
         startTieringNode("tiering-1");
     }
 

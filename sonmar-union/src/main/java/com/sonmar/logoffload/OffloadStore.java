@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,30 @@ public final class OffloadStore {
     /** Returns the segments of {@code shard} that readers use, in order of their start. */
     public List<SegmentRange> listRanges(int shard) {
         return List.copyOf(listSegments(shard).values());
+    }
+
+    /** Returns {@link #listRanges} of each shard, with concurrent requests. */
+    public List<List<SegmentRange>> listRangesByShard(int shardCount) {
+        Map<Integer, List<SegmentRange>> rangesByShard = Collections.synchronizedMap(new TreeMap<>());
+        runRequests(IntStream.range(0, shardCount).boxed(), shard -> rangesByShard.put(shard, listRanges(shard)));
+        return List.copyOf(rangesByShard.values());
+    }
+
+    /** Deletes the corrupt indexes that were written for backups and end by {@code endPosition}, up to which the other segments are complete. */
+    public void deleteCorruptBackupIndexes(int shard, long endPosition) {
+        runRequests(store.list(rootLocation + shard + "/index-").stream(), location -> {
+            Matcher name = OBJECT_NAME.matcher(location);
+            try {
+                if (name.find() && toRange(shard, name).end() <= endPosition) {
+                    ChecksummedCodec.decodeObject(location, store.read(location), Index.class);
+                }
+            } catch (SonmarException e) {
+                if (!ObjectStore.isDamage(e)) {
+                    throw e;
+                }
+                store.delete(location);
+            }
+        });
     }
 
     /** Returns the absent objects of the segments {@code ranges} of {@code shard} that {@code retention} needs, by segment. */

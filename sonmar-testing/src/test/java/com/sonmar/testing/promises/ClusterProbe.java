@@ -77,6 +77,10 @@ final class ClusterProbe implements AutoCloseable {
                 .list(archive.getStore().toLocation(metadata.getClusterInfo().clusterId() + "/"));
     }
 
+    ObjectStore getStore() {
+        return archive.getStore();
+    }
+
     List<String> listBackupObjects() {
         return archive.getStore().list(archive.getStore().toLocation("backups/"));
     }

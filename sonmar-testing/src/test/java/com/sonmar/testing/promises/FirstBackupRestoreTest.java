@@ -1,0 +1,51 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.testing.RestoreSteps;
+import com.sonmar.testing.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Loses all metadata nodes before the cluster's first backup. */
+class FirstBackupRestoreTest {
+    @Test
+    void disksRestoreAClusterWithoutABackup() throws Exception {
+        assertRestoresRows(_ -> {});
+    }
+
+    /** The store is then as if no tiering node had ever reached it. */
+    @Test
+    @ExpectedToFail(value = "a disk has only a hash of the cluster ID", withExceptions = AssertionError.class)
+    void disksRestoreAClusterWithoutAHeartbeat() throws Exception {
+        assertRestoresRows(store -> store.deleteObjects(store.toLocation("backups/"), _ -> true));
+    }
+
+    private static void assertRestoresRows(Consumer<ObjectStore> prepareStore) throws Exception {
+        try (TestCluster cluster = TestCluster.start(
+                options -> options.putSetting("log.shards", "3").putSetting("tiering.expiry-interval", "1h"))) {
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> !probe.listBackupObjects().isEmpty());
+                cluster.getProcesses().killNode("tiering-1");
+                assertThat(probe.listBackupObjects()).singleElement().asString().endsWith("/heartbeat");
+                prepareStore.accept(probe.getStore());
+            }
+            cluster.execute(
+                    "CREATE TABLE orders (id int PRIMARY KEY)",
+                    "INSERT INTO orders SELECT id FROM generate_series(1, 100) AS id");
+
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+            assertThat(steps.runRestore()).contains("No acknowledged write is lost");
+            steps.startRemainingNodes();
+
+            assertThat(cluster.queryRows("SELECT count(*) FROM orders")).containsExactly(List.of("100"));
+        }
+    }
+}

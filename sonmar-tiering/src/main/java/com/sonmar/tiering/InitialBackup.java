@@ -1,0 +1,69 @@
+package com.sonmar.tiering;
+
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.restore.RestoreProtocol.EntryRange;
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.rpc.RpcClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The backup of catalog version 0, for a cluster that lost its metadata before its first backup. Its disks have all later commits. */
+final class InitialBackup {
+    private InitialBackup() {}
+
+    /**
+     * Stores it if the disks of {@code nodes} belong to a cluster without a backup, and then returns the ID of that cluster. A disk
+     * has only a hash of the ID, so the candidates are {@code requestedClusterId} or the clusters with a heartbeat.
+     */
+    static Optional<String> writeIfMissing(
+            ObjectStore store, RpcClient rpc, List<Member> nodes, int shardCount, @Nullable String requestedClusterId) {
+        List<BackupName> names = BackupName.listNames(store, null);
+        Set<String> candidates = new HashSet<>(
+                requestedClusterId == null ? LogMarkers.listStartedClusterIds(store) : List.of(requestedClusterId));
+        names.forEach(name -> candidates.remove(name.clusterId()));
+        if (nodes.isEmpty() || candidates.isEmpty()) {
+            return Optional.empty();
+        }
+        // A disk with a corrupt identity belongs to every log, so the match must be unique.
+        Set<String> logIds = new HashSet<>(candidates);
+        names.forEach(name -> logIds.add(Objects.requireNonNullElse(name.logId(), name.clusterId())));
+        LogDisks.findLogIds(rpc, nodes, logIds).values().forEach(logIds::retainAll);
+        if (logIds.size() != 1 || !candidates.containsAll(logIds)) {
+            return Optional.empty();
+        }
+        CatalogBackup backup =
+                new CatalogBackup(new ClusterInfo(logIds.iterator().next(), shardCount), List.of());
+        checkDisks(LogDisks.scanDisks(rpc, nodes, backup), backup.cluster());
+        new BackupStore(store).writeBackup(backup);
+        return Optional.of(backup.cluster().clusterId());
+    }
+
+    /** Throws unless {@code disks} have the start of each shard of {@code cluster}, and no other shard. */
+    private static void checkDisks(LogDisks disks, ClusterInfo cluster) {
+        List<EntryRange> ranges = disks.inventories().stream()
+                .flatMap(disk -> disk.ranges().stream())
+                .toList();
+        Set<Integer> untrimmedShards = ranges.stream()
+                .filter(range -> range.startPosition() == 0)
+                .map(EntryRange::shard)
+                .collect(Collectors.toSet());
+        if (untrimmedShards.size() != cluster.shardCount()
+                || ranges.stream().anyMatch(range -> range.shard() >= cluster.shardCount())) {
+            throw SqlState.UNDEFINED_FILE.toException(
+                    "there is no backup of cluster %s, and the disks have position 0 of %d shards, with %s=%d",
+                    cluster.clusterId(),
+                    untrimmedShards.size(),
+                    MetadataSettings.SHARD_COUNT.key(),
+                    cluster.shardCount());
+        }
+    }
+}
