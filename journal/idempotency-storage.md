@@ -69,7 +69,8 @@ and a log node's open files grew throughout. Keys expire after 65 minutes, so th
 
 At commit 38969225, 400 such requests a second ran for 95 minutes with `--heap 5GiB`. All 2,280,016 succeeded, and the table had exactly twice as many distinct rows.
 The 11 nodes had 725 to 759 threads in the samples from minute 5, and 7.1 to 7.4 GB resident from minute 35. The log disks did not level off: together they held 2.2 GB at minute 65
-and 2.8 GB at minute 95. The oldest segments were being reused by minute 80, so a longer run is needed.
+and 2.8 GB at minute 95. The oldest segments were being reused by minute 80, so a longer run was needed.
+At facde8da the same load ran for 125 minutes. All 3,000,003 requests succeeded, with exactly twice as many distinct rows. From minute 85 the log disks together stayed between 2,624 and 2,876 MiB.
 
 With 128 MiB file systems that ZooKeeper shared, a 4 MiB reserve, 1 MiB segments and the tiering node paused, writes were refused
 after 36,078 requests with 15 MB free. They resumed 26 s after the tiering node did, at `tiering.offload-interval=20s`.

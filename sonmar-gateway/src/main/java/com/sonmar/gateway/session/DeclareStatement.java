@@ -39,6 +39,7 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
                     "WITH HOLD is not supported in a REPEATABLE READ transaction");
         }
         transaction.getCursors().openCursor(command.name(), command.withHold(), () -> startQuery(parameters));
+        transaction.releaseMessageCut();
         return new StatementResult.Completion("DECLARE CURSOR");
     }
 

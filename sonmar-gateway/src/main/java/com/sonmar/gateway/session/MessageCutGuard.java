@@ -25,10 +25,13 @@ final class MessageCutGuard {
     }
 
     void recordWrite(WriteCommand command) {
-        command.listSourceTables().stream()
-                .map(TableDefinition::id)
-                .filter(tableId -> tableId != command.table().id())
-                .forEach(copiedTableIds::add);
+        for (TableDefinition source : command.listSourceTables()) {
+            if (source.id() != command.table().id()) {
+                copiedTableIds.add(source.id());
+            } else if (command instanceof WriteCommand.Insert) {
+                recordQuery(source.id());
+            }
+        }
     }
 
     void recordCutRelease() {

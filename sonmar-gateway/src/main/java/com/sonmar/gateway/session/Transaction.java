@@ -134,7 +134,11 @@ final class Transaction {
     /** A statement that is alone in its message needs no cut of the transaction. */
     boolean isRepeatableRead() {
         return (isInBlock() || hasWriteGroup() || hasMoreStatements || cuts.hasTransactionCut())
-                && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
+                && requestsRepeatableRead();
+    }
+
+    private boolean requestsRepeatableRead() {
+        return variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
     }
 
     boolean hasWriteGroup() {
@@ -236,7 +240,7 @@ final class Transaction {
             }
             if (cut != null) {
                 reads.recordQuery(scan, cut);
-                if (!isInBlock() && isRepeatableRead()) {
+                if (!isInBlock() && requestsRepeatableRead()) {
                     messageCutGuard.recordQuery(table.id());
                 }
             }

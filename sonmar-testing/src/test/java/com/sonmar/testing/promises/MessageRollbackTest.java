@@ -171,6 +171,18 @@ class MessageRollbackTest extends TwoSessionFixture {
         assertRows("source", "1:10 2:20");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO source SELECT id + 10, n FROM source; SELECT 1",
+                "DECLARE held CURSOR WITH HOLD FOR TABLE source"
+            })
+    void repeatableReadDeleteIsRefusedAfterAReadAtAnotherCut(String read) throws SQLException {
+        client.execute(REPEATABLE_READ);
+        client.assertFails("0A000", read + "; DELETE FROM source WHERE id < 10");
+        assertRows("(SELECT * FROM source WHERE id < 10) kept", "1:10 2:20");
+    }
+
     @Test
     void repeatableReadMessageFetchesFromAHeldCursor() throws SQLException {
         client.execute(REPEATABLE_READ);
