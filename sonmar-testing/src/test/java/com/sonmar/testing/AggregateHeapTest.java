@@ -95,6 +95,7 @@ class AggregateHeapTest {
     void survivesConcurrentSubqueriesOfLargeJsonValues() throws InterruptedException, ExecutionException, IOException {
         List<String> outcomes = queryConcurrently("(SELECT count(*) FROM jsonb_array_elements(value))");
 
+        assertThat(outcomes).allMatch(outcome -> outcome.matches("20000|53200|08..."));
         assumeFalse(
                 Files.readString(cluster.getProcesses()
                                 .getNode(TestCluster.FIRST_GATEWAY)

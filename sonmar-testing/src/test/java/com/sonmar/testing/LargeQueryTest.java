@@ -116,9 +116,10 @@ class LargeQueryTest {
                         .get())
                 .containsExactly(toRow(20_000L * 64_000));
         // The arguments of 8,192 rows together exceed the limit on long values.
-        assertThat(startQuery("SELECT length(max(repeat(digest, 10000))) FROM items WHERE id < 9000")
+        assertThat(startQuery(
+                                "SELECT (max(repeat(digest, 10000)) = repeat(max(digest), 10000))::int FROM items WHERE id < 9000")
                         .get())
-                .containsExactly(toRow(320_000));
+                .containsExactly(toRow(1));
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             client.assertFails("53200", "SELECT length(replace(repeat('a', 5000), 'a', repeat('b', 1000000)))");
             client.assertFails("53200", "SELECT lag(repeat('a', 1000000)) OVER (ORDER BY id)" + rows);

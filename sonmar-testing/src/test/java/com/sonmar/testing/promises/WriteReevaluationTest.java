@@ -270,8 +270,9 @@ class WriteReevaluationTest extends TwoSessionFixture {
     void repeatableReadTakesNoCutBeforeThatOfAnEarlierWrite() throws SQLException {
         String update = "UPDATE target SET n = extract(epoch FROM now()) * 1000000 WHERE id = ";
         first.execute("INSERT INTO target VALUES (1, 0), (2, 0)");
-        first.execute(update + "1; BEGIN ISOLATION LEVEL REPEATABLE READ; " + update + "2; COMMIT");
-        assertRows("(SELECT id FROM target ORDER BY n, id LIMIT 1) earliest", "1");
+        first.assertFails("25001", update + "1; BEGIN ISOLATION LEVEL REPEATABLE READ; " + update + "2; COMMIT");
+        first.execute("ROLLBACK");
+        assertRows("target", "1:0 2:0");
     }
 
     @Test
@@ -279,10 +280,10 @@ class WriteReevaluationTest extends TwoSessionFixture {
         first.execute("INSERT INTO target VALUES (1, 0), (2, 0)");
         first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE source SET n = 0");
         second.execute("UPDATE target SET n = 100 WHERE id = 2");
-        first.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE target SET n = n + 1 WHERE id = 1");
-        first.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; UPDATE target SET n = n + 1 WHERE id = 2");
-        first.execute("COMMIT");
-        assertRows("target", "1:1 2:101");
+        first.assertFails(
+                "25001", "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; UPDATE target SET n = n + 1 WHERE id = 1");
+        first.execute("ROLLBACK");
+        assertRows("target", "1:0 2:100");
     }
 
     @Test
