@@ -5,4 +5,4 @@
 - **Cause:** The transaction adopted the cut that had planned the first write, which was evaluated at a later one. Both writes formed one `ConditionalRun`, which detects only changes since its first write's cut.
 - **Fix:** After such a write the transaction resolves a new cut. `SET TRANSACTION` between writes can still produce that order, so a write at the transaction's cut joins no run that began at a statement's own cut.
 - **Cost:** One more cut round, and separate appends, in transactions that mix the two levels.
-- **Test:** `WriteReevaluationTest.repeatableReadTakesNoCutBeforeThatOfAnEarlierWrite` and `losesNoChangeBetweenTheTransactionsCutAndThatOfAnEarlierWrite`.
+- **Test:** `WriteReevaluationTest.refusesRepeatableReadAfterAWriteOfTheMessage` and `refusesAnotherIsolationLevelAfterAWrite`.

@@ -91,11 +91,11 @@ A model that wrote none of these changes read their removed and changed test lin
 
 ## After `ae85d2ae`
 
-A model that did not write them read the first two changes, before they were tightened as it advised.
+Two models that did not write these changes read them, and ran nothing.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `LargeQueryTest.wideValuesKillNoNode` | Two aggregates with long arguments gave `53200`, and are now split. They run on 9,000 and 600 rows instead of the whole table, and must be right. | Slightly weaker: no full-size case remains. The maximum's value is now compared. |
 | `AggregateHeapTest` | The subquery case ended the gateway in a full run, so it is an open bug again. | Weaker. It now checks the outcomes before it is skipped. |
-| `WriteReevaluationTest` | Two cases changed the isolation level after a write, which is now `25001` as in PostgreSQL. They expect that, and unchanged rows. | |
-| `ReevaluatedScanTest` | One case failed by chance on [an open bug](bug-uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | |
+| `WriteReevaluationTest` | Two cases changed the isolation level after a write, which is now `25001` as in PostgreSQL. They expect that, and unchanged rows. | As strict |
+| `ReevaluatedScanTest` | One case failed by chance on [an open bug](bug-uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | Narrower alone; the bounds are unchanged. |

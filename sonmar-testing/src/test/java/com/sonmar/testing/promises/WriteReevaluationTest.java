@@ -267,7 +267,7 @@ class WriteReevaluationTest extends TwoSessionFixture {
     }
 
     @Test
-    void repeatableReadTakesNoCutBeforeThatOfAnEarlierWrite() throws SQLException {
+    void refusesRepeatableReadAfterAWriteOfTheMessage() throws SQLException {
         String update = "UPDATE target SET n = extract(epoch FROM now()) * 1000000 WHERE id = ";
         first.execute("INSERT INTO target VALUES (1, 0), (2, 0)");
         first.assertFails("25001", update + "1; BEGIN ISOLATION LEVEL REPEATABLE READ; " + update + "2; COMMIT");
@@ -276,7 +276,7 @@ class WriteReevaluationTest extends TwoSessionFixture {
     }
 
     @Test
-    void losesNoChangeBetweenTheTransactionsCutAndThatOfAnEarlierWrite() throws SQLException {
+    void refusesAnotherIsolationLevelAfterAWrite() throws SQLException {
         first.execute("INSERT INTO target VALUES (1, 0), (2, 0)");
         first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE source SET n = 0");
         second.execute("UPDATE target SET n = 100 WHERE id = 2");
