@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -159,7 +160,6 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                             || hasOtherRows(table.definition(), startPositions, endPositions, ownRowCount)) {
                         throw read.isRetried() ? createRetryError(table) : createConflictError(table);
                     }
-                    held.checkedTablesById.put(tableId, table);
                 } catch (SonmarException e) {
                     if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                         throw e;
@@ -167,18 +167,33 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                     if (read.isRetried()) {
                         throw createRetryError(table);
                     }
-                    throw SqlState.SERIALIZATION_FAILURE.toException(
-                            "cannot drop, truncate or replace table \"%s\" or its column: this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
-                            table.definition().name());
+                    if (!(read.state() instanceof TableRead.State state && isUnchanged(state, fresh, table))) {
+                        throw SqlState.SERIALIZATION_FAILURE.toException(
+                                "cannot drop, truncate or replace table \"%s\" or its column: this transaction read, truncated or dropped it more than cut.retention ago, so later writes cannot be ruled out",
+                                table.definition().name());
+                    }
                 }
+                held.checkedTablesById.put(tableId, table);
             });
             return endPositions;
         }
     }
 
+    /** Returns whether {@code table} of {@code fresh} is known to have had no write since {@code state}. It needs neither the log nor the earlier snapshot. */
+    private boolean isUnchanged(TableRead.State state, PinnedCut fresh, TableEntry table) {
+        TableDefinition definition = table.definition();
+        return fresh.findTableVersion(definition.id())
+                        .filter(version -> version.logVersion() == state.logVersion())
+                        .isPresent()
+                && state.entry().definition().truncateVersion() == definition.truncateVersion()
+                && (Objects.equals(state.entry().archive(), table.archive())
+                        || archive.loadLedger(table).sources().isEmpty());
+    }
+
     /** An import changes a table without a log entry. So does retention, but it only removes rows, and keeps the ledger's sources. */
     private boolean hasImportSince(TableEntry earlier, TableEntry table) {
-        return readContentId(earlier) != readContentId(table)
+        return !Objects.equals(earlier.archive(), table.archive())
+                && readContentId(earlier) != readContentId(table)
                 && !archive.loadLedger(earlier)
                         .sources()
                         .equals(archive.loadLedger(table).sources());
@@ -224,7 +239,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
 
     private static SonmarException createConflictError(TableEntry table) {
         return SqlState.SERIALIZATION_FAILURE.toException(
-                "cannot drop, truncate or replace table \"%s\" or its column: another session has changed its rows since this transaction read it",
+                "cannot drop, truncate or replace table \"%s\" or its column: another session has changed its rows since this transaction read, truncated or dropped it",
                 table.definition().name());
     }
 }

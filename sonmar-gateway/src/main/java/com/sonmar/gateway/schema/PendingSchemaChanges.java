@@ -154,9 +154,13 @@ public final class PendingSchemaChanges {
     }
 
     public boolean dropsAnyTable() {
+        return listEmptiedTableIds().stream().anyMatch(this::dropsTable);
+    }
+
+    public boolean dropsTable(long tableId) {
         return steps.stream()
                 .anyMatch(step -> step.command() instanceof SchemaCommand.Drop
-                        && !step.emptiedTableIds().isEmpty());
+                        && step.emptiedTableIds().contains(tableId));
     }
 
     /** Returns whether a step drops a column of a table whose ID {@code isSelected} accepts. */

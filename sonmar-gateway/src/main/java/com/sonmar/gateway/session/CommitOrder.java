@@ -22,6 +22,7 @@ final class CommitOrder {
     private final PendingSchemaChanges schemaChanges;
     private final CopiedTableGuard guard;
     private final TableReads reads;
+    private final TableRemovals removals;
     private final List<Segment> segments = new ArrayList<>();
 
     /** The tables of the writes that depend on their target's rows. */
@@ -30,10 +31,11 @@ final class CommitOrder {
     /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. Either all or none of their tables were new. */
     private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds, boolean hasNewTables) {}
 
-    CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard, TableReads reads) {
+    CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard, TableReads reads, TableRemovals removals) {
         this.guard = guard;
         this.schemaChanges = schemaChanges;
         this.reads = reads;
+        this.removals = removals;
     }
 
     /** Throws 0A000 if {@code command}, the last of {@code writes}, may change rows that an earlier attempt has not copied. */
@@ -77,12 +79,12 @@ final class CommitOrder {
     void commitSchemaChanges() {
         int stepCount = schemaChanges.getStepCount();
         // Steps are replayed by name, so they must still find the tables that are checked.
-        boolean needsSameTables = !reads.findReads(this::isGuarded).isEmpty();
+        boolean needsSameTables = !removals.mergeInto(reads.findReads(this::isGuarded)).isEmpty();
         if (needsSameTables) {
             schemaChanges.checkChanges();
         }
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(!reads.hasWrites())) {
-            guard.lockUnchangedTables(reads.findReads(this::isEmptied), reads::getAppendedRowCount, locks);
+            guard.lockUnchangedTables(removals.mergeInto(reads.findReads(this::isEmptied)), reads::getAppendedRowCount, locks);
             commitSteps(stepCount, needsSameTables, reads::getAppendedRowCount, locks);
         }
     }
@@ -97,7 +99,7 @@ final class CommitOrder {
         schemaChanges.checkChanges();
         writes.allowRenames(schemaChanges.listRenamedTableIds());
         writes.skipAppliedWrites(this::losesRows);
-        guard.checkUnchangedTables(reads.findReads(this::isGuarded), ownRowCounts);
+        guard.checkUnchangedTables(removals.mergeInto(reads.findReads(this::isGuarded)), ownRowCounts);
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(false)) {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
@@ -118,8 +120,8 @@ final class CommitOrder {
                 writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
                 if (committedStepCount == 0) {
                     guard.lockUnchangedTables(
-                            reads.findReads(tableId -> isEmptied(tableId)
-                                    || (isReplaced(totalStepCount, tableId) && !writes.hasWrites(tableId))),
+                            removals.mergeInto(reads.findReads(tableId -> isEmptied(tableId)
+                                    || (isReplaced(totalStepCount, tableId) && !writes.hasWrites(tableId)))),
                             ownRowCounts,
                             locks);
                 }

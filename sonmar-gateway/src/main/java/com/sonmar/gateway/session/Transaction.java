@@ -49,6 +49,7 @@ final class Transaction {
 
     private final PendingSchemaChanges schemaChanges;
     private final TableReads reads = new TableReads();
+    private final TableRemovals removals;
     private final CommitOrder commitOrder;
     private final DestructiveRetryGuard retryGuard;
     private final DeferredWrites deferredWrites = new DeferredWrites();
@@ -90,7 +91,8 @@ final class Transaction {
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), user);
-        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard(), reads);
+        removals = new TableRemovals(schemaChanges, reads);
+        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard(), reads, removals);
         retryGuard = new DestructiveRetryGuard(services, schemaChanges, reads);
         this.services = services;
         this.variables = variables;
@@ -240,6 +242,7 @@ final class Transaction {
             }
             if (cut != null) {
                 reads.recordQuery(scan, cut);
+                removals.recordRead();
                 if (!isInBlock() && requestsRepeatableRead()) {
                     messageCutGuard.recordQuery(table.id());
                 }
@@ -267,6 +270,9 @@ final class Transaction {
         Catalog previous = schemaChanges.getCatalog(cuts.getSharedCut());
         reads.recordSchemaChange(
                 previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));
+        if (isInBlock()) {
+            removals.recordSchemaChange(cuts.getSharedCut());
+        }
     }
 
     /** Outside a block a TRUNCATE commits at once. A retry that is refused after it must still store the removed rows again. */
@@ -303,6 +309,7 @@ final class Transaction {
         }
         retryGuard.checkSources(writes, command);
         reads.recordWrite(writes, command);
+        removals.recordWrite(command);
         retryGuard.recordWrite(writes, command, tagPrefixes.size());
         commitOrder.checkRowsCopied(writes, command, rowCount);
         if (options.idempotencyKey() != null) {
@@ -439,6 +446,7 @@ final class Transaction {
             reads.restoreNames(savepoint.readTableNames());
         }
         schemaChanges.rollBackTo(savepoint.schemaStepCount());
+        removals.retainPendingRemovals();
         cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
         cuts.releaseSharedCut();
@@ -465,6 +473,7 @@ final class Transaction {
         cursors.closeUncommitted();
         savepoints.clear();
         schemaChanges.rollBackTo(0);
+        removals.retainPendingRemovals();
         variables.discardChanges();
         cuts.releaseAll();
         reads.removeTables(_ -> true);

@@ -3,20 +3,24 @@ package com.sonmar.testing.promises;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.gateway.WireClient;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Other sessions' changes while a message with DDL waits for the input of its COPY. */
+/** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
     private static final String COPY = "COPY target FROM STDIN;";
     private static final String RELOAD = "TRUNCATE target;" + COPY;
+    private static final String LOAD = "INSERT INTO target VALUES (1, 10);";
     private static final String LIVE_INSERT = "INSERT INTO target VALUES (2, 20)";
 
     private WireClient loader;
@@ -44,12 +48,71 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a block's TRUNCATE takes effect at COMMIT", withExceptions = AssertionError.class)
     void reloadInABlockKeepsARowThatIsWrittenDuringItsLoad() throws Exception {
+        second.execute("INSERT INTO target VALUES (9, 90)");
         startMessage("BEGIN;" + RELOAD + "COMMIT");
         second.execute(LIVE_INSERT);
-        finishMessage();
-        assertRows("target WHERE id = 2", "2:20");
+        assertThat(finishMessage()).contains("C40001");
+        assertRows("target", "2:20 9:90");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE target;" + LOAD,
+                "TRUNCATE target; SET sonmar.idempotency_key = 'key'; INSERT INTO target TABLE source",
+                "TRUNCATE target;" + LOAD + "TRUNCATE source",
+                "TRUNCATE target; TABLE source",
+                "TRUNCATE target; SAVEPOINT s; TRUNCATE target; ROLLBACK TO s;" + LOAD,
+                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + LOAD,
+                "DROP TABLE target; CREATE TABLE target AS TABLE source",
+                "DROP TABLE target; INSERT INTO source VALUES (1, 10); ALTER TABLE source RENAME TO target"
+            })
+    void blockReplacesRowsOnlyWithoutAConcurrentWrite(String reload) throws SQLException {
+        second.execute("INSERT INTO target VALUES (9, 90); INSERT INTO source VALUES (1, 10)");
+        first.execute("BEGIN;" + reload);
+        second.execute(LIVE_INSERT);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
+        assertRows("source", "1:10");
+
+        first.execute("BEGIN;" + reload + "; COMMIT");
+        assertRows("target", reload.endsWith("; TABLE source") ? "" : "1:10");
+    }
+
+    @Test
+    void blockKeepsARowThatIsImportedDuringItsLoad(@TempDir Path directory) throws Exception {
+        first.execute("BEGIN; TRUNCATE target;" + LOAD);
+        importRow(directory, "target", 2, 20);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20");
+    }
+
+    /** The outcome is that of the write, followed by the whole block. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE target",
+                "TABLE source; TRUNCATE target",
+                "TRUNCATE target; INSERT INTO source VALUES (1, 10)",
+                "DROP TABLE target; CREATE TABLE target (id int)",
+                "DROP TABLE target; CREATE TABLE first_copy AS TABLE source",
+                "SAVEPOINT s; TRUNCATE target;" + LOAD + "ROLLBACK TO s;" + LOAD
+            })
+    void blockThatReplacesNoRowsCommitsBesideAWrite(String change) throws SQLException {
+        first.execute("BEGIN;" + change);
+        second.execute(LIVE_INSERT);
+        first.execute("COMMIT");
+    }
+
+    @Test
+    void reloadInABlockIgnoresEarlierWritesAndTiering() throws SQLException {
+        try (SqlClient client = database.openSimpleQueryClient()) {
+            client.execute(LIVE_INSERT + "; SELECT 1; BEGIN; TRUNCATE target;" + LOAD);
+            second.execute("INSERT INTO source VALUES (3, 30); CALL sonmar.tier('target')");
+            client.execute("COMMIT");
+        }
+        assertRows("target", "1:10");
     }
 
     @Test
