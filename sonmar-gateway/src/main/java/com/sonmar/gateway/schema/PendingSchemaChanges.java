@@ -83,6 +83,17 @@ public final class PendingSchemaChanges {
                     .toList();
             return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds, droppedColumnIds, names);
         }
+
+        Step withCommand(SchemaCommand newCommand) {
+            return new Step(
+                    newCommand,
+                    stagingName,
+                    changedTables,
+                    newLayoutTableIds,
+                    emptiedTableIds,
+                    droppedColumnIds,
+                    names);
+        }
     }
 
     public PendingSchemaChanges(CatalogStore store, CutResolver cuts, SystemTables systemTables, User user) {
@@ -139,6 +150,40 @@ public final class PendingSchemaChanges {
         return steps.stream()
                 .skip(startIndex)
                 .anyMatch(step -> !Collections.disjoint(step.names().publishedIds(), tableIds));
+    }
+
+    /** Returns whether a step gives the table the committed name of another relation, and none gives its own name to another one. */
+    public boolean isReplacement(long tableId) {
+        return !replacesName(steps.size(), tableId, Set.of())
+                && steps.stream()
+                        .map(Step::names)
+                        .anyMatch(names -> names.renamedTableIds().contains(tableId)
+                                && !names.replacedIds().isEmpty());
+    }
+
+    /** Returns all tables whose layout is changed by those of the first {@code stepCount} steps that change the layout of one of {@code tableIds}. */
+    public Set<Long> listPreparedTableIds(int stepCount, Set<Long> tableIds) {
+        return listLayoutChanges(tableIds)
+                .filter(index -> index < stepCount)
+                .boxed()
+                .flatMap(index -> steps.get(index).newLayoutTableIds().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Reorders the first {@code stepCount} steps so that those which {@link LoadPreparation} selects come first, and returns their number. */
+    public int movePreparationFirst(int stepCount, Set<Long> tableIds) {
+        List<Step> original = List.copyOf(steps.subList(0, stepCount));
+        SchemaEditor editor = new SchemaEditor(
+                new CatalogDraft(store.readLatest(), systemTables), Suppliers.memoize(this::readEndPositions), _ -> {});
+        Map<Integer, SchemaCommand> selected = new LoadPreparation(editor, tableIds, this::isReplacement)
+                .selectCommands(original.stream().map(Step::command).toList());
+        List<Step> reordered = new ArrayList<>();
+        selected.forEach((index, command) -> reordered.add(original.get(index).withCommand(command)));
+        IntStream.range(0, stepCount)
+                .filter(index -> !selected.containsKey(index))
+                .forEach(index -> reordered.add(original.get(index)));
+        Collections.copy(steps, reordered);
+        return selected.size();
     }
 
     /** Returns the tables whose name a step changes, or from which it removes a column's name. */

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param rowCountOffset the rows that an earlier attempt has appended after {@code cut}, minus those that this one has appended before it
  * @param state the table at {@code cut}, for a check after {@code cut} has expired
  */
-public record TableRead(Cut cut, boolean isRetried, boolean isUncopied, long rowCountOffset, @Nullable State state) {
+public record TableRead(
+        Cut cut,
+        boolean isRetried,
+        boolean isUncopied,
+        long rowCountOffset,
+        @Nullable State state) {
     /** @param logVersion see {@link com.sonmar.log.TableVersions} */
     record State(TableEntry entry, long logVersion) {}
 

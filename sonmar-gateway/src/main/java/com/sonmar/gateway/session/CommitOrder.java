@@ -16,7 +16,8 @@ import java.util.function.LongUnaryOperator;
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
  * that the transaction has read follows all earlier writes, and one that swaps a table in follows its load. A write follows the steps that gave its table its layout. Within those
- * rules the DDL is one change of the catalog, before all writes but those to new tables, which thus appear whole.
+ * rules the DDL is one change of the catalog, before all writes but those to new tables, which thus appear whole. Where it
+ * must be split, the steps that a load needs may precede an earlier DROP or RENAME.
  */
 final class CommitOrder {
     private final PendingSchemaChanges schemaChanges;
@@ -79,12 +80,14 @@ final class CommitOrder {
     void commitSchemaChanges() {
         int stepCount = schemaChanges.getStepCount();
         // Steps are replayed by name, so they must still find the tables that are checked.
-        boolean needsSameTables = !removals.mergeInto(reads.findReads(this::isGuarded)).isEmpty();
+        boolean needsSameTables =
+                !removals.mergeInto(reads.findReads(this::isGuarded)).isEmpty();
         if (needsSameTables) {
             schemaChanges.checkChanges();
         }
         try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks(!reads.hasWrites())) {
-            guard.lockUnchangedTables(removals.mergeInto(reads.findReads(this::isEmptied)), reads::getAppendedRowCount, locks);
+            guard.lockUnchangedTables(
+                    removals.mergeInto(reads.findReads(this::isEmptied)), reads::getAppendedRowCount, locks);
             commitSteps(stepCount, needsSameTables, reads::getAppendedRowCount, locks);
         }
     }
@@ -112,23 +115,35 @@ final class CommitOrder {
                 }
                 int stepCount =
                         (end < requiredEnd ? segments.get(end).stepCount() : totalStepCount) - committedStepCount;
+                boolean hasVisibleStep = true;
+                if (end < requiredEnd) {
+                    // An earlier DROP or RENAME follows the load if the steps that the load needs can precede it.
+                    Set<Long> preparedTableIds = schemaChanges.listPreparedTableIds(
+                            stepCount, segments.get(end).writtenTableIds());
+                    int preparationCount = schemaChanges.movePreparationFirst(stepCount, preparedTableIds);
+                    if (preparationCount > 0) {
+                        stepCount = preparationCount;
+                        hasVisibleStep = !schemaChanges.areStagingTables(preparedTableIds);
+                    }
+                }
                 // Writers need not wait for rows that stay invisible if the check fails.
                 int visibleStart = start;
                 while (visibleStart < end && isStaged(segments.get(visibleStart))) {
                     visibleStart++;
                 }
                 writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
-                if (committedStepCount == 0) {
+                if (!hasVisibleChange && (hasVisibleStep || visibleStart < end)) {
                     guard.lockUnchangedTables(
                             removals.mergeInto(reads.findReads(tableId -> isEmptied(tableId)
-                                    || (isReplaced(totalStepCount, tableId) && !writes.hasWrites(tableId)))),
+                                    || (isReplaced(schemaChanges.getStepCount(), tableId)
+                                            && !writes.hasWrites(tableId)))),
                             ownRowCounts,
                             locks);
                 }
                 writes.commitUpTo(getWriteMarker(end, endMarker));
                 hasVisibleChange |= visibleStart < end;
                 commitSteps(stepCount, true, ownRowCounts, locks);
-                hasVisibleChange = true;
+                hasVisibleChange |= hasVisibleStep;
                 start = end;
             }
             writes.commitReportedCounts();
@@ -199,10 +214,11 @@ final class CommitOrder {
         return end;
     }
 
-    /** A new table appears with its rows, also with those that were written after it got its name. */
+    /** A new table or a replacement appears with its rows, also with those that were written after it got its name. */
     private boolean isPublished(Segment segment, int committedStepCount) {
         int startIndex = isStaged(segment) ? 0 : Math.max(0, segment.stepCount() - committedStepCount);
-        return schemaChanges.publishesAnyTable(startIndex, segment.writtenTableIds());
+        return schemaChanges.publishesAnyTable(startIndex, segment.writtenTableIds())
+                || segment.writtenTableIds().stream().anyMatch(schemaChanges::isReplacement);
     }
 
     private boolean needsSteps(Segment segment, int committedStepCount) {

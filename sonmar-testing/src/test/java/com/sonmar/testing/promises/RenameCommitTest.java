@@ -26,6 +26,7 @@ class RenameCommitTest extends TwoSessionFixture {
     private static final String LOAD = "INSERT INTO target VALUES (2, 20);";
     private static final String AUDIT = "INSERT INTO second_copy VALUES (1);";
     private static final String SPLIT_LOAD = LOAD + AUDIT + "INSERT INTO target VALUES (3, 30);";
+    private static final String LIVE_LOAD = SECOND_INSERT + AUDIT + "INSERT INTO source VALUES (3, 30);";
 
     @AfterEach
     void dropViews() throws SQLException {
@@ -198,18 +199,84 @@ class RenameCommitTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the ALTER TABLE is replayed by name, so it needs the swap",
-            withExceptions = AssertionError.class)
     void publishesAnAlteredNewTableOnlyAfterItsLoad() throws SQLException {
         assertInterruptedLoadKeepsLiveTable(RENAME + "CREATE TABLE source (id int); ALTER TABLE source ADD n bigint;"
                 + SPLIT_LOAD.replace("target", "source"));
     }
 
     @Test
-    @ExpectedToFail(value = "the TRUNCATE is committed with all earlier DDL", withExceptions = SQLException.class)
     void dropsTheLiveTableOnlyAfterATruncatedOneIsLoaded() throws SQLException {
         assertInterruptedLoadKeepsLiveTable("DROP TABLE source; TRUNCATE target;" + SPLIT_LOAD + PUBLISH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RENAME + "TRUNCATE target;" + SPLIT_LOAD + PUBLISH,
+                "TRUNCATE target; DROP TABLE source;" + SPLIT_LOAD + PUBLISH,
+                "DROP TABLE source; ALTER TABLE target DROP n; ALTER TABLE target ADD n int;" + SPLIT_LOAD + PUBLISH,
+                "DROP TABLE source; CREATE TABLE first_copy (id int); TRUNCATE first_copy, target;" + SPLIT_LOAD
+                        + PUBLISH,
+                "DROP TABLE source;" + PUBLISH + LIVE_LOAD,
+                "DROP TABLE source;" + PUBLISH + "TRUNCATE source;" + LIVE_LOAD,
+                ROTATE + "TRUNCATE source;" + LIVE_LOAD,
+                "DROP TABLE source; CREATE TABLE source (id int); ALTER TABLE source ADD n int;" + LIVE_LOAD,
+                ROTATE + "TRUNCATE source; CREATE VIEW live AS TABLE source;" + LIVE_LOAD
+            })
+    void dropOrRenameFollowsALoadThatNeedsLaterDdl(String refresh) throws SQLException {
+        assertInterruptedLoadKeepsLiveTable(refresh);
+
+        first.execute("CREATE TABLE second_copy (id int)");
+        first.execute("BEGIN;" + refresh + "COMMIT");
+        assertRows("source", "2:20 3:30");
+    }
+
+    @Test
+    void viewKeepsTheColumnsThatPrecedeALaterAlteration() throws SQLException {
+        first.execute("BEGIN;" + ROTATE + "CREATE VIEW live AS TABLE source; ALTER TABLE source ADD m int;"
+                + SECOND_INSERT + "COMMIT");
+        assertRows("live", "2:20");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the TRUNCATE cannot precede the swap, since the name target stays in use",
+            withExceptions = AssertionError.class)
+    void dropFollowsTheLoadOfATableWhoseFormerNameIsReused() throws SQLException {
+        assertInterruptedLoadKeepsLiveTable(
+                "DROP TABLE source;" + PUBLISH + "CREATE TABLE target (id int); TRUNCATE source;" + LIVE_LOAD);
+    }
+
+    @Test
+    void reorderedDdlResultsInTheSameColumnsAndComments() throws SQLException {
+        first.execute(FIRST_INSERT + "BEGIN;" + ROTATE + """
+                COMMENT ON COLUMN source.n IS 'former';
+                ALTER TABLE source RENAME n TO m;
+                ALTER TABLE source ADD n bigint;
+                ALTER TABLE first_copy ADD k int;
+                INSERT INTO source (id, m, n) VALUES (2, 20, 200);
+                COMMIT""");
+        assertRows("(SELECT id, m, n, col_description('source'::regclass, 2) FROM source) amounts", "2:20:200:former");
+        assertRows("first_copy", "1:10:null");
+    }
+
+    /** The commit fails during the load. The relation must not show the truncated table. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "live | DROP VIEW live; CREATE VIEW live AS TABLE source; TRUNCATE target;" + SPLIT_LOAD
+                        + "ALTER TABLE target RENAME TO first_copy",
+                "target | ALTER TABLE target RENAME TO first_copy; ALTER TABLE source RENAME TO target;"
+                        + "TRUNCATE first_copy; INSERT INTO first_copy VALUES (2, 20);" + AUDIT
+                        + "ALTER TABLE first_copy RENAME TO source"
+            })
+    void truncateFollowsTheSwapThatRetiresItsTable(String relation, String refresh) throws SQLException {
+        first.execute("CREATE VIEW live AS TABLE target; CREATE TABLE second_copy (id int);" + FIRST_INSERT);
+        first.execute("BEGIN;" + refresh);
+        second.execute("DROP TABLE second_copy");
+        first.assertFails("40003", "COMMIT");
+        assertRows(relation, "1:10");
     }
 
     @ParameterizedTest
