@@ -8,7 +8,7 @@
 
 | Regression | Cause |
 | --- | --- |
-| A reload erased the rows that other sessions wrote during its load | The `TRUNCATE` took effect at the commit, and held no lock. A block still has this bug. |
+| A reload erased the rows that other sessions wrote during its load | The `TRUNCATE` took effect at the commit, and held no lock. A block [had this bug too](bug-reload-erases-writes-made-during-its-load.md). |
 | A rotation's copy missed rows | Writers reached the table until its rename committed. |
 | A retried reload with two upserts left the table empty, and one with a `DELETE` revived rows | The preview hid that the write was a retry. The second evaluation followed the committed `TRUNCATE`. |
 | A timeout in the second evaluation left the table empty | Both evaluations shared one `statement_timeout`. |
@@ -19,4 +19,4 @@
 - **Tried and not kept:** Patches for these, with a write lock that is renewed during the load. The tester's scripts passed, except for the retries, which were not run. But waiting writers hold the gateway's
   append window, so a long load could stall the writes to all tables, and concurrent reloads would wait for each other's locks.
 - **Rejected:** Undoing committed DDL after the error: other sessions may have written meanwhile, and a crash would skip it. Truncating at the statement's log positions: a concurrent `UPDATE` would revive an old row.
-- **Test:** Expected failures in `MessageRollbackTest`, `DestructiveRetryTest` (a pipeline's retry) and `ConcurrentMessageTest` (a block). The other tests of `ConcurrentMessageTest` and `MessageRollbackTest` guard against the regressions.
+- **Test:** Expected failures in `MessageRollbackTest` and `DestructiveRetryTest` (a pipeline's retry). `ConcurrentMessageTest` and the other tests of `MessageRollbackTest` guard against the regressions.
