@@ -2,8 +2,10 @@ package com.sonmar.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lateral item calls {@code random()} for each outer row, also if the query does not read its outer reference. */
 class LateralRandomTest {
@@ -12,6 +14,7 @@ class LateralRandomTest {
             strings = {
                 "(SELECT random() r, id) l",
                 "(VALUES (random(), id)) l (r, k)",
+                "(SELECT r FROM (SELECT random() r) s WHERE id > 0) l",
                 "(SELECT r FROM (SELECT random() r, id) s) l",
                 "(SELECT r FROM (VALUES (random(), id), (NULL, id)) v (r, k) WHERE r IS NOT NULL) l"
             })
@@ -33,6 +36,13 @@ class LateralRandomTest {
                 "(SELECT min(random()) FROM (SELECT n UNION ALL SELECT n) u) < 0.293",
                 "(SELECT random() FROM (SELECT n) u) < 0.5",
                 "(SELECT random() FROM (SELECT max(id + n) FROM generate_series(1, 6) id) u) < 0.5",
+                "(SELECT max(r) FROM (VALUES (-n), (random())) v (r)) < 0.5",
+                "(SELECT r FROM (SELECT random() r) s WHERE n > 0) < 0.5",
+                "(SELECT r FROM (SELECT sum(random()) r FROM generate_series(1, 2)) s WHERE n > 0) < 1",
+                "(SELECT id FROM (SELECT id FROM generate_series(1, 6) id ORDER BY random() LIMIT 1) s WHERE n > 0) < 4",
+                "(SELECT (SELECT r FROM (SELECT random() r) s WHERE n > 0)) < 0.5",
+                "(SELECT r FROM (SELECT (SELECT random() + id) r FROM generate_series(0, 0) id) s WHERE n > 0) < 0.5",
+                "1 NOT IN (SELECT r FROM (SELECT floor(random() * 2) r) s WHERE n > 0)",
                 "(SELECT random() + n) < (SELECT random() + n)",
                 "(WITH RECURSIVE r (k, x) AS (SELECT n * 0, 1::float8 UNION ALL SELECT k + 1, random() FROM r WHERE k < 2)"
                         + " SELECT min(x) FROM r) < 0.293"
@@ -41,5 +51,43 @@ class LateralRandomTest {
         assertThat(new TestDatabase(new Planner())
                         .queryRows("SELECT n FROM generate_series(1, 400) n WHERE " + condition))
                 .hasSizeBetween(100, 300);
+    }
+
+    /** PostgreSQL evaluates these parts once, too. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT random()) WHERE n > 0",
+                "SELECT r FROM c WHERE n > 0",
+                "WITH d AS (SELECT random() r) SELECT r FROM d WHERE n > 0",
+                "WITH RECURSIVE d AS (SELECT random() r) SELECT r FROM d WHERE n > 0",
+                "SELECT count(*) FROM generate_series(1, (random() * 1000)::int) WHERE n > 0"
+            })
+    void sharesAnUncorrelatedSubqueryOrFunction(String subquery) {
+        assertThat(new TestDatabase(new Planner())
+                        .queryRows("WITH c AS (SELECT random() r) SELECT DISTINCT (" + subquery
+                                + ") FROM generate_series(1, 20) n"))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a part of a WITH query without an outer reference draws once",
+            withExceptions = AssertionError.class)
+    void drawsAnUncorrelatedPartOfACommonTableForEachRow() {
+        assertThat(new TestDatabase(new Planner()).queryRows("""
+                        SELECT DISTINCT (WITH c AS (SELECT r FROM (SELECT random() r) s WHERE n > 0) SELECT r FROM c)
+                        FROM generate_series(1, 20) n""")).hasSize(20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a nested subquery draws a correlated WITH query again",
+            withExceptions = AssertionError.class)
+    void repeatsACorrelatedCommonTableInANestedSubquery() {
+        assertThat(new TestDatabase(new Planner()).queryRows("""
+                        SELECT n FROM generate_series(1, 20) n WHERE (
+                            WITH c AS (SELECT id, random() r FROM generate_series(1, 3) id WHERE n > 0)
+                            SELECT bool_and(r = (SELECT max(r) FROM c d WHERE d.id = c.id)) FROM c)""")).hasSize(20);
     }
 }

@@ -100,10 +100,12 @@ record Environment(
                         alias.name());
             }
             if (definition.recursive()) {
-                visible.put(alias.name(), new RecursiveQueryBinder(extended, definition)::bindReference);
+                RecursiveQueryBinder binder = new RecursiveQueryBinder(extended, definition);
+                visible.put(
+                        alias.name(), () -> context.getCorrelatedRandomCalls().bindCommonTable(binder::bindReference));
             } else {
-                BoundQuery query = new QueryBinder(extended)
-                        .bindResolved(definition.query())
+                BoundQuery query = context.getCorrelatedRandomCalls()
+                        .bindCommonTable(() -> new QueryBinder(extended).bindResolved(definition.query()))
                         .withAlias(alias);
                 visible.put(alias.name(), () -> query);
             }

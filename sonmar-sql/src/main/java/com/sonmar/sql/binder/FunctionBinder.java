@@ -174,7 +174,10 @@ final class FunctionBinder {
         if (binder.getClause() == Clause.ON_CONFLICT) {
             throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
         }
-        return context.createRandomCall();
+        // PostgreSQL keeps the rows of a function in FROM until an outer value in its arguments changes.
+        return binder.getClause() == Clause.FUNCTION_TABLE
+                ? context.createRandomCall()
+                : context.getCorrelatedRandomCalls().registerCall(context.createRandomCall());
     }
 
     private Expression bindRowSet(FunctionCall call) {

@@ -39,7 +39,9 @@ final class SubqueryBinder {
         this.binder = binder;
         context = binder.getEnvironment().context();
         correlation = new Correlation(context, binder.getScope(), binder.getClause());
-        query = new QueryBinder(binder.getEnvironment().withCorrelation(correlation)).bindResolved(node);
+        Environment environment = binder.getEnvironment().withCorrelation(correlation);
+        query = context.getCorrelatedRandomCalls()
+                .bindSubquery(environment.correlations(), () -> new QueryBinder(environment).bindResolved(node));
     }
 
     Expression bindExists() {

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which scans of a write's own table read a concurrently changed row. */
 class ReevaluatedScanTest extends TwoSessionFixture {
@@ -294,14 +293,17 @@ class ReevaluatedScanTest extends TwoSessionFixture {
         assertRepeatsSample("int", "DELETE FROM first_copy t " + selection);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a part of a subquery without an outer reference draws once",
-            withExceptions = AssertionError.class)
-    void drawsAnUncorrelatedPartOfACorrelatedSubqueryForEachRow() throws SQLException {
-        assertRepeatsSample(
-                "int",
-                "DELETE FROM first_copy t WHERE (SELECT max(r) FROM (VALUES (t.n - 1), (random())) v (r)) < 0.5");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(r) FROM (VALUES (t.n - 1), (random())) v (r)",
+                "SELECT r FROM (SELECT random() r) v WHERE t.n = 0",
+                "SELECT r FROM (SELECT id, random() r FROM first_copy) v WHERE v.id = t.id",
+                "SELECT r FROM (SELECT random() r FROM first_copy ORDER BY id LIMIT 1) v WHERE t.n = 0",
+                "SELECT (SELECT r FROM (SELECT random() r) v WHERE t.n = 0)"
+            })
+    void drawsAnUncorrelatedPartOfACorrelatedSubqueryForEachRow(String subquery) throws SQLException {
+        assertRepeatsSample("int", "DELETE FROM first_copy t WHERE (" + subquery + ") < 0.5");
     }
 
     /** With few outer rows, a correlated limit runs once for each, and with many it is decorrelated. */
