@@ -115,3 +115,14 @@ SELECT floor(random() * 0) + store_id, count(*) FROM events GROUP BY floor(rando
 SELECT count(*) FROM (SELECT DISTINCT floor(random() * 2) FROM generate_series(1, 200) ORDER BY floor(random() * 2)) s
 SELECT count(*) FROM (SELECT random() AS r FROM generate_series(1, 2000) ORDER BY random() LIMIT 20) s WHERE r < 0.1
 SELECT 1 + (floor(random() * 0) + store_id), grouping(floor(random() * 0) + store_id) FROM events GROUP BY ROLLUP (floor(random() * 0) + store_id)
+SELECT c, x FROM (VALUES ('a'), ('b')) v (c), LATERAL (SELECT c AS x FROM generate_series(1, 2) GROUP BY ROLLUP (c COLLATE "C")) s
+SELECT c, x FROM (VALUES ('a'), ('b')) v (c), LATERAL (SELECT c COLLATE "C" AS x FROM generate_series(1, 2) GROUP BY ROLLUP (c COLLATE "C")) s
+SELECT (SELECT count(x) FROM (SELECT c COLLATE "C" AS x FROM generate_series(1, 2) GROUP BY ROLLUP (c)) s) FROM (VALUES ('a'), ('b')) v (c)
+SELECT (SELECT count(x) FROM (SELECT c AS x FROM generate_series(1, 2) GROUP BY ROLLUP (c COLLATE "default")) s) FROM (VALUES ('a'), ('b')) v (c)
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b ON CASE WHEN a > 5 THEN b = (SELECT generate_series(1, 2)) ELSE a = b END
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b ON b = CASE WHEN a > 2 THEN (SELECT generate_series(1, 2)) ELSE a END
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b ON a = CASE WHEN b = 1 THEN (SELECT generate_series(1, b)) ELSE b END
+SELECT a, b FROM generate_series(1, 3) a RIGHT JOIN generate_series(2, 4) b ON a = coalesce(b, (SELECT generate_series(1, 2)))
+SELECT a, b FROM generate_series(1, 3) a FULL JOIN generate_series(2, 4) b ON b = CASE WHEN a > 1 THEN a ELSE (SELECT generate_series(1, a)) END
+SELECT a, b FROM generate_series(0, 3) a LEFT JOIN generate_series(1, 3) b ON a = b AND CASE WHEN 6 / a > 2 THEN b = (SELECT 1) ELSE a = b END
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 4) b ON CASE WHEN a = 1 THEN b = (SELECT max(a + g) FROM generate_series(0, 1) g) WHEN b = 4 THEN a = (SELECT b - 2) ELSE b = (SELECT max(a + g) FROM generate_series(0, 1) g) - 1 END

@@ -164,7 +164,7 @@ final class ExpressionBinder {
         for (Correlation outer : environment.correlations()) {
             if (!isTableKnown && outer.getScope().findField(column) instanceof Scope.Field outerField) {
                 context.getNamedRelations().recordUse(uses -> uses.addColumn(column, outer.getScope(), outerField));
-                return outer.addReference(outerField.value());
+                return markCollation(column, outer.addReference(outerField.value()));
             }
             isTableKnown |= qualifier != null && outer.getScope().findTable(qualifier) != null;
         }
@@ -182,6 +182,13 @@ final class ExpressionBinder {
             return call;
         }
         throw new SqlException(SqlState.UNDEFINED_COLUMN, column.offset(), "column %s does not exist", name);
+    }
+
+    /** A collated outer column is another grouping key than the plain one, which keeps its value in that key's subtotal rows. */
+    private Expression markCollation(ColumnName column, Expression reference) {
+        return column.isCollated() && !"default".equals(column.collation())
+                ? new Expression.Coalesce(List.of(reference))
+                : reference;
     }
 
     /** Binds {@code s.f} as {@code f(s)} if {@code s} is both a table and its only column, as the alias of a function is. */

@@ -10,7 +10,6 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expressions;
@@ -27,10 +26,7 @@ import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -243,7 +239,6 @@ final class FromBinder {
     private Relation joinWithSubqueries(
             JoinedTable join, Relation left, Relation right, Correlation correlation, Expression condition) {
         int leftCount = left.getColumnCount();
-        RowSource rightRows = new RowSource(context, right);
         if (Expressions.anyMatch(
                 condition,
                 node -> Placeholders.isPlaceholder(node)
@@ -256,39 +251,14 @@ final class FromBinder {
             List<Expression> columns = Stream.concat(
                             left.getColumns().stream().map(correlation::addReference), right.getColumns().stream())
                     .toList();
+            RowSource rightRows = new RowSource(context, right);
             rightRows.filter(Expressions.substituteColumns(condition, columns));
             return join(JoinType.LEFT, left, rightRows.getRelation(), correlation, Expressions.TRUE);
         }
-        RowSource leftRows = new RowSource(context, left);
-        Map<Expression, Expression> leftResults = new HashMap<>();
-        replaceSubqueries(
-                condition,
-                node -> ColumnMapping.readsOnly(node, 0, leftCount)
-                        ? leftResults.computeIfAbsent(node, leftRows::resolve)
-                        : node);
-        int rightStart = leftRows.getRelation().getColumnCount();
-        Expression shifted = Expressions.remapColumns(
-                condition, column -> column < leftCount ? column : column - leftCount + rightStart);
-        Expression resolved = replaceSubqueries(
-                shifted,
-                node -> leftResults.get(node) instanceof Expression result
-                        ? result
-                        : ColumnMapping.shiftColumns(
-                                rightRows.resolve(ColumnMapping.shiftColumns(node, -rightStart)), rightStart));
-        return join(join.joinType(), leftRows.getRelation(), rightRows.getRelation(), correlation, resolved)
-                .project(Stream.concat(
-                                left.getColumns().stream(), Scope.shiftAll(right.getColumns(), rightStart).stream())
-                        .toList());
-    }
-
-    /** Replaces the outermost placeholders. */
-    private static Expression replaceSubqueries(Expression expression, UnaryOperator<Expression> replacer) {
-        return Placeholders.isPlaceholder(expression)
-                ? replacer.apply(expression)
-                : Expressions.withChildren(
-                        expression,
-                        Plans.rewriteAll(
-                                Expressions.getChildren(expression), child -> replaceSubqueries(child, replacer)));
+        OuterJoinCondition sides = new OuterJoinCondition(context, left, right);
+        Expression resolved = sides.resolveSubqueries(condition);
+        return join(join.joinType(), sides.getLeft(), sides.getRight(), correlation, resolved)
+                .project(sides.getOriginalColumns());
     }
 
     /** Each USING column is output once, before the other columns. */

@@ -177,7 +177,7 @@ final class RowSource {
     }
 
     /** Returns the condition under which {@code parent} evaluates the operand after {@code operand}. */
-    private static Expression getContinuation(Expression parent, Expression operand) {
+    static Expression getContinuation(Expression parent, Expression operand) {
         return switch (parent) {
             case Coalesce _ -> new IsNull(operand);
             case Logical logical

@@ -284,7 +284,7 @@ final class ExpressionParser {
             throw SqlException.forUnsupported(offset, "collation \"" + collation + "\"");
         }
         return operand instanceof ExpressionNode.ColumnName column
-                ? new ExpressionNode.ColumnName(column.offset(), column.qualifier(), column.name(), true)
+                ? new ExpressionNode.ColumnName(column.offset(), column.qualifier(), column.name(), collation)
                 : operand;
     }
 

@@ -24,11 +24,18 @@ public sealed interface ExpressionNode {
     /** {@code $number}, from 1. */
     record ParameterMarker(int offset, int number) implements ExpressionNode {}
 
-    /** {@code isCollated} marks a following COLLATE clause. */
-    record ColumnName(int offset, @Nullable String qualifier, String name, boolean isCollated)
-            implements ExpressionNode {
+    /** {@code collation} is that of a following COLLATE clause. */
+    record ColumnName(
+            int offset,
+            @Nullable String qualifier,
+            String name,
+            @Nullable String collation) implements ExpressionNode {
         public ColumnName(int offset, @Nullable String qualifier, String name) {
-            this(offset, qualifier, name, false);
+            this(offset, qualifier, name, null);
+        }
+
+        public boolean isCollated() {
+            return collation != null;
         }
     }
 
