@@ -41,13 +41,15 @@ final class CommitOrder {
 
     /** Throws 0A000 if {@code command}, the last of {@code writes}, may change rows that an earlier attempt has not copied. */
     void checkRowsCopied(WriteTransaction writes, WriteCommand command, long rowCount) {
+        if (rowCount > 0 && reads.isUnprotected(command.table().id()) && MessageCutGuard.replacesRows(command)) {
+            checkTargetUnchanged(writes, command);
+        }
+    }
+
+    /** Throws if another session has changed the table of {@code command}, the last of {@code writes}, since its first read. A retry keeps its first rows. */
+    void checkTargetUnchanged(WriteTransaction writes, WriteCommand command) {
         long targetId = command.table().id();
-        if (rowCount > 0
-                && reads.isUnprotected(targetId)
-                && (command.readsTargetRows()
-                        || (command.table().isKeyed()
-                                && command.listSourceTables().contains(command.table())))
-                && writes.findRetriedRowCount().isEmpty()) {
+        if (writes.findRetriedRowCount().isEmpty()) {
             guard.checkUnchangedTables(reads.findReads(tableId -> tableId == targetId), countOwnRows(writes));
         }
     }

@@ -9,19 +9,30 @@ import java.util.Set;
 
 /**
  * Without BEGIN, a REPEATABLE READ message holds its cut only until it commits a change. This refuses a write at a later cut that could
- * remove rows which an earlier copy or query has not read.
+ * remove rows which an earlier copy or query has not read, and selects the other writes that need their table to be unchanged.
  */
 final class MessageCutGuard {
     private final Set<Long> copiedTableIds = new HashSet<>();
     private final Set<Long> queriedTableIds = new HashSet<>();
 
+    /** The tables of which a query, or a write to the table, has read rows that it does not change. */
+    private final Set<Long> readTableIds = new HashSet<>();
+
     /** The subsets that were read at a cut which the message has released. */
     private final Set<Long> earlierCopiedTableIds = new HashSet<>();
 
     private final Set<Long> earlierQueriedTableIds = new HashSet<>();
+    private final Set<Long> earlierReadTableIds = new HashSet<>();
+
+    /** Returns whether {@code command} changes rows that it has read. */
+    static boolean replacesRows(WriteCommand command) {
+        return command.readsTargetRows()
+                || (command.table().isKeyed() && command.listSourceTables().contains(command.table()));
+    }
 
     void recordQuery(long tableId) {
         queriedTableIds.add(tableId);
+        readTableIds.add(tableId);
     }
 
     void recordWrite(WriteCommand command) {
@@ -30,6 +41,8 @@ final class MessageCutGuard {
                 copiedTableIds.add(source.id());
             } else if (command instanceof WriteCommand.Insert) {
                 recordQuery(source.id());
+            } else {
+                readTableIds.add(source.id());
             }
         }
     }
@@ -37,14 +50,16 @@ final class MessageCutGuard {
     void recordCutRelease() {
         earlierCopiedTableIds.addAll(copiedTableIds);
         earlierQueriedTableIds.addAll(queriedTableIds);
+        earlierReadTableIds.addAll(readTableIds);
     }
 
     /** Throws 0A000 if {@code command} is unsafe. If {@code isDeferred}, it is evaluated again at a later cut. */
     void checkWrite(WriteCommand command, boolean isDeferred) {
         TableDefinition table = command.table();
-        boolean replacesRows = command.readsTargetRows()
-                || (table.isKeyed() && command.listSourceTables().contains(table));
-        if ((replacesRows && (isDeferred ? copiedTableIds : earlierCopiedTableIds).contains(table.id()))
+        if (isDeferred) {
+            earlierReadTableIds.addAll(readTableIds);
+        }
+        if ((replacesRows(command) && (isDeferred ? copiedTableIds : earlierCopiedTableIds).contains(table.id()))
                 || (command instanceof WriteCommand.Delete
                         && (isDeferred ? queriedTableIds : earlierQueriedTableIds).contains(table.id()))) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -53,12 +68,19 @@ final class MessageCutGuard {
         }
     }
 
+    /** Returns whether {@code command}, which has passed {@link #checkWrite}, changes a table that the message has read at an earlier cut. */
+    boolean followsEarlierRead(WriteCommand command) {
+        return earlierReadTableIds.contains(command.table().id()) && replacesRows(command);
+    }
+
     /** Forgets the reads of tables that DDL empties, which {@code CopiedTableGuard} checks. */
     void removeTables(Collection<Long> tableIds) {
         copiedTableIds.removeAll(tableIds);
         queriedTableIds.removeAll(tableIds);
         earlierCopiedTableIds.removeAll(tableIds);
         earlierQueriedTableIds.removeAll(tableIds);
+        readTableIds.removeAll(tableIds);
+        earlierReadTableIds.removeAll(tableIds);
     }
 
     void clear() {
@@ -66,5 +88,7 @@ final class MessageCutGuard {
         queriedTableIds.clear();
         earlierCopiedTableIds.clear();
         earlierQueriedTableIds.clear();
+        readTableIds.clear();
+        earlierReadTableIds.clear();
     }
 }

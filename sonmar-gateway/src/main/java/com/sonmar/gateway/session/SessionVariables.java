@@ -62,15 +62,18 @@ final class SessionVariables {
         if (value == null) {
             value = uncommittedValues.get(variable);
         }
-        if (value == null) {
-            value = committedValues.get(variable);
-        }
+        return value != null ? value : getCommittedValue(variable);
+    }
+
+    /** A transaction's modes follow the defaults at its start, so a change of those applies from the next one. */
+    private String getCommittedValue(SessionVariable variable) {
+        String value = committedValues.get(variable);
         if (value != null) {
             return value;
         }
         return switch (variable) {
-            case TRANSACTION_ISOLATION -> getValue(SessionVariable.DEFAULT_TRANSACTION_ISOLATION);
-            case TRANSACTION_READ_ONLY -> getValue(SessionVariable.DEFAULT_TRANSACTION_READ_ONLY);
+            case TRANSACTION_ISOLATION -> getCommittedValue(SessionVariable.DEFAULT_TRANSACTION_ISOLATION);
+            case TRANSACTION_READ_ONLY -> getCommittedValue(SessionVariable.DEFAULT_TRANSACTION_READ_ONLY);
             default -> variable.getDefaultValue();
         };
     }

@@ -206,11 +206,6 @@ final class Transaction {
         if (!hasWriteGroup()) {
             releaseMessageCut();
         }
-        // A later change of the defaults must not change this transaction's modes.
-        for (SessionVariable mode :
-                List.of(SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY)) {
-            variables.setLocalValue(mode, variables.getValue(mode));
-        }
         status = TransactionStatus.IN_TRANSACTION;
     }
 
@@ -246,7 +241,17 @@ final class Transaction {
                 if (!isInBlock() && requestsRepeatableRead()) {
                     messageCutGuard.recordQuery(table.id());
                 }
+            } else if (isInBlock() || hasMoreStatements) {
+                recordQueryAtToken(scan);
             }
+        }
+    }
+
+    /** The client has chosen to omit the writes since its token, but not those that follow the query. */
+    private void recordQueryAtToken(PlanNode.Scan scan) {
+        PinnedCut fresh = cuts.getSharedQueryCut();
+        if (fresh.getCatalog().findTable(scan.table().id()).isPresent()) {
+            reads.recordQuery(scan, fresh.getCut());
         }
     }
 
@@ -304,6 +309,7 @@ final class Transaction {
                 ? writes.add(command, options, transactionCut)
                 : deferredWrites.addWrite(writes, command, options, transactionCut);
         messageCutGuard.checkWrite(command, hasDeferredWrites());
+        checkReadRowsUnchanged(writes, command, rowCount);
         if (transactionCut != null && !isInBlock()) {
             messageCutGuard.recordWrite(command);
         }
@@ -328,6 +334,13 @@ final class Transaction {
         provisionalRowCount += rowCount;
         tagPrefixes.add(tagPrefix);
         return tagPrefix + rowCount;
+    }
+
+    /** Fails a write that has read a later cut than its REPEATABLE READ message, if another session has changed its table in between. */
+    private void checkReadRowsUnchanged(WriteTransaction group, WriteCommand command, long rowCount) {
+        if (rowCount > 0 && messageCutGuard.followsEarlierRead(command)) {
+            runAfterCommittedWrites(() -> commitOrder.checkTargetUnchanged(group, command));
+        }
     }
 
     /** Records that the client receives the provisional tags of the write group so far. */
@@ -355,6 +368,7 @@ final class Transaction {
                 runKeepingReload(() -> deferredWrites.commitGroup(group, reportedTagCount, (command, rowCount) -> {
                     retryGuard.recordWrite(group, command, tagPrefixes.size());
                     commitOrder.checkRowsCopied(group, command, rowCount);
+                    checkReadRowsUnchanged(group, command, rowCount);
                 }));
         retryGuard.recordCommit(hasMoreStatements);
         reads.recordCommit(group);
@@ -382,13 +396,20 @@ final class Transaction {
         releaseResources();
     }
 
-    /** Commits DDL outside a block. A conflict is not 40001 if a rerun of the message would store its earlier writes twice. */
+    /** Commits DDL outside a block. */
     void commitSchemaStatement() {
-        boolean hasAppendedRows = reads.hasAppendedRows();
-        try {
+        runAfterCommittedWrites(() -> {
             messageCutGuard.removeTables(schemaChanges.listEmptiedTableIds());
             commitChanges(false);
             releaseMessageCut();
+        });
+    }
+
+    /** A conflict in {@code action} is not 40001 if a rerun of the message would store its earlier writes twice. */
+    private void runAfterCommittedWrites(Runnable action) {
+        boolean hasAppendedRows = reads.hasAppendedRows();
+        try {
+            action.run();
         } catch (SonmarException e) {
             throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
                     ? WriteOutcome.toUnknownOutcome(e)
