@@ -15,6 +15,6 @@
   A limit for each connection alone, which does not bound the node.
 - **Cost:** Behind paused readers that fill the node's limit, a large read waits about 3 s for each group of them. A reader whose connection was closed retries its calls. Throughput was not measured.
 - **Test:** `LogReplyHeapTest`, `ReplyBudgetTest`.
-- **Other servers:** The object store streams each reply through 128 KiB. A worker's result pages, of about 8 MiB for each scan, reserve nothing once they are taken; that is open.
+- **Other servers:** The object store streams each reply through 128 KiB. A worker's result pages, of about 8 MiB for each scan, reserved nothing once they were taken.
   A worker with a heap of 256 MiB exited with `Java heap space` under 64 concurrent `SELECT id, repeat(body, 250)` with results of 16 MB each, once with a paused gateway and once without.
   See [its own entry](bug-concurrent-wide-results-kill-worker.md).

@@ -13,6 +13,7 @@ import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -76,9 +77,9 @@ final class SmallTables {
         }
         FragmentExecutor executor =
                 new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), memory);
-        Batches.splitRows(copy.rows.selectColumns(
+        WideStepPermits.PROCESS.runStep(() -> Batches.splitRows(copy.rows.selectColumns(
                         fragment.columns().stream().map(copy.columns::indexOf).toList()))
-                .forEach(executor.createSink());
+                .forEach(executor.createSink()));
         return CacheResult.of(CacheOutcome.SMALL_TABLE, copy.rows.rowCount(), executor.finish());
     }
 

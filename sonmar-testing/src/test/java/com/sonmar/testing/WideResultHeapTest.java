@@ -1,8 +1,6 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Role;
@@ -20,17 +18,14 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * An open bug: concurrent results that total four times a worker's heap end that worker. It depends on timing, so the
- * test is aborted when it shows, and may pass. See journal/bug-concurrent-wide-results-kill-worker.md.
- */
+/** Concurrent results that total four times a worker's heap. The cache first tries the small table, and a scan then reads it. */
 class WideResultHeapTest {
     private static final String WORKER = "worker-1";
     private static final int QUERY_COUNT = 64;
     private static final int ROW_COUNT = 2000;
     private static final int MD5_LENGTH = 32;
     private static final int REPEAT_COUNT = 250;
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     @Test
     void survivesConcurrentWideResults() throws SQLException, IOException {
@@ -38,7 +33,9 @@ class WideResultHeapTest {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1)
                         .addJvmOption(Role.WORKER, "-Xmx256m")
-                        .addJvmOption(Role.GATEWAY, "-Xmx4g"))) {
+                        .addJvmOption(Role.GATEWAY, "-Xmx4g")
+                        // On a loaded machine, a reply can wait for several seconds behind the pages of others.
+                        .putSetting("query.worker-timeout", "1m"))) {
             cluster.execute(
                     "CREATE TABLE t (id int, body text)",
                     "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, %d) n".formatted(ROW_COUNT));
@@ -48,15 +45,10 @@ class WideResultHeapTest {
                     .toList();
             waitForResultsOrWorkerExit(cluster, results);
 
-            assumeFalse(
-                    Files.readString(cluster.getProcesses().getNode(WORKER).logFile())
-                            .contains("OutOfMemoryError"),
-                    "open bug: the worker has logged OutOfMemoryError");
-            // A worker whose heap is nearly full can also stall in garbage collection.
-            List<Future.State> states =
-                    results.stream().map(Future::state).distinct().toList();
-            assumeTrue(states.equals(List.of(Future.State.SUCCESS)), "open bug: the queries' states are " + states);
-            assertThat(results).map(Future::resultNow).containsOnly((long) ROW_COUNT * MD5_LENGTH * REPEAT_COUNT);
+            assertThat(Files.readString(cluster.getProcesses().getNode(WORKER).logFile()))
+                    .doesNotContain("OutOfMemoryError");
+            assertThat(results).allMatch(Future::isDone);
+            assertThat(results).map(Futures::getResult).containsOnly((long) ROW_COUNT * MD5_LENGTH * REPEAT_COUNT);
         }
     }
 

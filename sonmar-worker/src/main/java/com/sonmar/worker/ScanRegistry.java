@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -24,10 +25,18 @@ import org.slf4j.LoggerFactory;
 /** The scans of a worker from START to their last page or, if they hold partitions, until they are canceled. */
 final class ScanRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
-    private static final long MAX_PAGE_BYTES = 8 << 20;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long MAX_PAGE_BYTES = Math.min(8 << 20, HEAP_BYTES / 128);
+    private static final int MAX_SPILLED_TRANSFER_COUNT = Math.clamp(HEAP_BYTES / (128 << 20), 2, 1024);
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
 
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
+
+    /**
+     * No budget counts the pages that are read from a spill file, so such results are sent a few at a time. A gateway reads all
+     * pages without waiting for its client or for another scan, so this cannot deadlock.
+     */
+    private final Semaphore transferPermits = new Semaphore(MAX_SPILLED_TRANSFER_COUNT, true);
 
     /** Computes a scan's result. */
     @FunctionalInterface
@@ -43,6 +52,8 @@ final class ScanRegistry implements AutoCloseable {
         private volatile long lastPollNanos = System.nanoTime();
         private volatile long spilledBytes;
         private boolean isReleased;
+        private boolean isDrained;
+        private volatile boolean hasTransferPermit;
 
         Scan(long id, Work work) {
             this.id = id;
@@ -51,14 +62,28 @@ final class ScanRegistry implements AutoCloseable {
 
         private void run(Work work) {
             try {
-                result.complete(
-                        WorkerFailures.runMovableWork(() -> work.runScan(sizeInBytes -> spilledBytes = sizeInBytes)));
+                ScanResult finished =
+                        WorkerFailures.runMovableWork(() -> work.runScan(sizeInBytes -> spilledBytes = sizeInBytes));
+                if (spilledBytes > 0 && finished.partitions() == null) {
+                    acquireTransferPermit(finished);
+                }
+                result.complete(finished);
             } catch (RuntimeException | Error e) {
                 SonmarException failure = SonmarException.from(e);
                 if (failure.getState() == SqlState.INTERNAL_ERROR) {
                     LOGGER.error("A scan failed", e);
                 }
                 result.completeExceptionally(failure);
+            }
+        }
+
+        private void acquireTransferPermit(ScanResult finished) {
+            try {
+                transferPermits.acquire();
+                hasTransferPermit = true;
+            } catch (InterruptedException e) {
+                finished.batches().close();
+                throw Futures.toCancellation(e);
             }
         }
 
@@ -81,6 +106,10 @@ final class ScanRegistry implements AutoCloseable {
             result.thenAccept(finished -> {
                 synchronized (this) {
                     isReleased = true;
+                    if (hasTransferPermit) {
+                        hasTransferPermit = false;
+                        transferPermits.release();
+                    }
                     finished.batches().close();
                 }
             });
@@ -92,7 +121,12 @@ final class ScanRegistry implements AutoCloseable {
             }
             List<Batch> batches = new ArrayList<>();
             for (long size = 0; size < MAX_PAGE_BYTES; ) {
-                Batch batch = finished.batches().readNext();
+                Batch batch = isDrained ? null : finished.batches().readNext();
+                isDrained = batch == null;
+                if (isDrained && hasTransferPermit && !batches.isEmpty()) {
+                    // The permit is held until the next poll shows that these batches have been sent.
+                    break;
+                }
                 if (batch == null) {
                     return new ScanPage(
                             batches,

@@ -1,10 +1,13 @@
 package com.sonmar.worker;
 
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.execution.memory.WideStepPermits;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -18,12 +21,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 
 /**
  * Shares the cores among scans so that short ones preempt long ones. A scan's first milliseconds run on its own virtual
  * threads. The rest runs on a pool of low-priority threads, which serves the scan that has had the least time so far,
  * and which the operating system preempts for cached queries, appends and the other roles. Overlong steps pause, so that
- * however many there are, they compete with the others as one thread for each core that scans may use.
+ * however many there are, they compete with the others as one thread for each core that scans may use. The heap
+ * bounds the number of inline steps, and of steps that compute {@link WideValues}.
  */
 final class ScanScheduler implements AutoCloseable {
     private static final long INLINE_NANOS = Duration.ofMillis(3).toNanos();
@@ -54,7 +59,11 @@ final class ScanScheduler implements AutoCloseable {
     private final ThreadPoolExecutor pool;
     private final int threadCount;
     private final AtomicInteger pausedCount = new AtomicInteger();
+    private final Semaphore inlinePermits = new Semaphore(limitByHeap(1024));
+
+    /** The overlong steps that compete for the cores. */
     private volatile long overlongCount;
+
     private volatile int usableCoreCount;
     private volatile long lastHitNanos = System.nanoTime() - HIT_PERIOD_NANOS;
     private long lastCatchUpNanos = System.nanoTime();
@@ -85,13 +94,15 @@ final class ScanScheduler implements AutoCloseable {
 
     private void resizePool() {
         long now = System.nanoTime();
-        overlongCount = runningSteps.stream()
+        List<RunningStep> overlongSteps = runningSteps.stream()
                 .filter(step -> !step.isForCache && now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
-                .count();
+                .toList();
+        overlongCount = overlongSteps.stream().filter(step -> !step.isWaiting).count();
         usableCoreCount = chooseThreadCount(now);
         int size = usableCoreCount
                 + (int) Math.min(
-                        overlongCount, MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
+                        overlongSteps.size(),
+                        MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
         if (size > pool.getCorePoolSize()) {
             pool.setMaximumPoolSize(size);
             pool.setCorePoolSize(size);
@@ -153,15 +164,15 @@ final class ScanScheduler implements AutoCloseable {
         }
 
         private void runStep(Runnable step, boolean mayRunInline) {
-            Runnable timedStep = () -> {
-                long startNanos = System.nanoTime();
-                step.run();
-                usedNanos.addAndGet(System.nanoTime() - startNanos);
-            };
             if (mayRunInline && usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
-                new RunningStep(isForCache).run(timedStep);
-                isInlineRunning.set(false);
-                return;
+                try {
+                    if (inlinePermits.tryAcquire()) {
+                        new RunningStep(isForCache, true).run(step, usedNanos::addAndGet);
+                        return;
+                    }
+                } finally {
+                    isInlineRunning.set(false);
+                }
             }
             try {
                 stepPermits.acquire();
@@ -170,7 +181,9 @@ final class ScanScheduler implements AutoCloseable {
             }
             try {
                 long rank = Math.min(usedNanos.get(), MAX_RANKED_NANOS);
-                runInPool(new RankedStep(timedStep, isForCache ? rank / CACHE_PRIORITY_FACTOR : rank, isForCache));
+                runInPool(new RankedStep(
+                        () -> new RunningStep(isForCache, false).run(step, usedNanos::addAndGet),
+                        isForCache ? rank / CACHE_PRIORITY_FACTOR : rank));
             } finally {
                 stepPermits.release();
             }
@@ -179,7 +192,7 @@ final class ScanScheduler implements AutoCloseable {
 
     /** Runs a step of the cache's maintenance, and waits for it. */
     void runCacheStep(Runnable step) {
-        runInPool(new RankedStep(step, INLINE_NANOS, true));
+        runInPool(new RankedStep(() -> new RunningStep(true, false).run(step, _ -> {}), INLINE_NANOS));
     }
 
     private void runInPool(RankedStep task) {
@@ -193,27 +206,80 @@ final class ScanScheduler implements AutoCloseable {
 
     private final class RunningStep {
         private final boolean isForCache;
+        private final WideStepPermits.Ticket wideTicket = WideStepPermits.PROCESS.new Ticket();
         private final long startNanos = System.nanoTime();
         private long sliceStartNanos = startNanos;
         private long sliceStartCpuNanos = readCpuNanos();
+        private long waitedNanos;
+        private boolean hasInlinePermit;
+        private volatile boolean isWaiting;
 
-        RunningStep(boolean isForCache) {
+        /** An inline step takes over one of the {@link #inlinePermits}. */
+        RunningStep(boolean isForCache, boolean isInline) {
             this.isForCache = isForCache;
+            hasInlinePermit = isInline;
         }
 
-        void run(Runnable step) {
+        /** {@code timeListener} receives the step's duration in nanoseconds, without its waits for a permit. */
+        void run(Runnable step, LongConsumer timeListener) {
             runningSteps.add(this);
             try {
-                Cancellation.runWithListener(step, this::pauseAfterSlice);
+                WideValues.runWithListener(
+                        () -> Cancellation.runWithListener(step, this::pauseAfterSlice), this::admitWideValues);
+                timeListener.accept(getActiveNanos());
             } finally {
                 runningSteps.remove(this);
+                wideTicket.close();
+                releaseInlinePermit();
             }
+        }
+
+        private long getActiveNanos() {
+            return System.nanoTime() - startNanos - waitedNanos;
+        }
+
+        private void admitWideValues(boolean hasLargeInputs) {
+            if (wideTicket.isAdmitted()) {
+                wideTicket.awaitAdmission();
+                return;
+            }
+            if (!hasLargeInputs) {
+                releaseInlinePermit();
+            }
+            // Only an overlong step is replaced in the pool, since each further thread holds an input.
+            int pausedStepCount = getActiveNanos() > OVERLONG_STEP_TIME.toNanos() ? 1 : 0;
+            long waitStartNanos = System.nanoTime();
+            long waitStartCpuNanos = readCpuNanos();
+            pausedCount.addAndGet(pausedStepCount);
+            isWaiting = true;
+            try {
+                wideTicket.awaitAdmission();
+            } finally {
+                isWaiting = false;
+                pausedCount.addAndGet(-pausedStepCount);
+            }
+            long waitNanos = System.nanoTime() - waitStartNanos;
+            waitedNanos += waitNanos;
+            sliceStartNanos += waitNanos;
+            sliceStartCpuNanos += readCpuNanos() - waitStartCpuNanos;
+        }
+
+        private void releaseInlinePermit() {
+            if (hasInlinePermit) {
+                inlinePermits.release();
+            }
+            hasInlinePermit = false;
         }
 
         /** It sleeps rather than waits for a permit, because the step may hold a lock that other steps need. */
         private void pauseAfterSlice() {
             long sliceNanos = System.nanoTime() - sliceStartNanos;
-            if (isForCache || sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
+            if (sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
+                return;
+            }
+            // Checks are between batches, where a step holds no computed values.
+            wideTicket.close();
+            if (isForCache) {
                 return;
             }
             long pauseNanos = (readCpuNanos() - sliceStartCpuNanos) * overlongCount / usableCoreCount - sliceNanos;
@@ -238,17 +304,10 @@ final class ScanScheduler implements AutoCloseable {
     private final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
         private final long rank;
         private final long sequence = nextSequence.getAndIncrement();
-        private final boolean isForCache;
 
-        RankedStep(Runnable step, long rank, boolean isForCache) {
+        RankedStep(Runnable step, long rank) {
             super(step, true);
             this.rank = rank;
-            this.isForCache = isForCache;
-        }
-
-        @Override
-        public void run() {
-            new RunningStep(isForCache).run(super::run);
         }
 
         @Override

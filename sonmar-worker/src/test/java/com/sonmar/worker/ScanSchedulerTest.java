@@ -2,11 +2,15 @@ package com.sonmar.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.execution.memory.Cancellation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,29 @@ class ScanSchedulerTest {
                     .succeedsWithin(Duration.ofMinutes(1))
                     .asString()
                     .startsWith("scan-");
+        }
+    }
+
+    @Test
+    void runsShortScanWhileWideStepsWaitForPermits() throws InterruptedException {
+        int stepCount = 200;
+        try (ScanScheduler scheduler = new ScanScheduler(2);
+                TaskGroup endlessSteps = new TaskGroup(stepCount)) {
+            CountDownLatch started = new CountDownLatch(stepCount);
+            IntStream.range(0, stepCount)
+                    .forEach(_ -> endlessSteps.submit(() -> scheduler.new Account(false).runStep(() -> {
+                        started.countDown();
+                        while (true) {
+                            WideValues.reportGrowth(1 << 30, 1, List.of());
+                            Futures.sleep(Duration.ofMillis(10));
+                            Cancellation.checkInterrupted();
+                        }
+                    })));
+            assertThat(started.await(2, TimeUnit.MINUTES)).isTrue();
+
+            ScanScheduler.Account shortScan = scheduler.new Account(false);
+            assertThat(CompletableFuture.runAsync(() -> shortScan.runLongStep(() -> {}), Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofMinutes(1));
         }
     }
 

@@ -52,7 +52,13 @@ public final class VectorBuilder {
 
     /** Returns a builder of values that are computed from {@code inputs}, which may throw {@link VectorTooLargeException}. */
     public static VectorBuilder createBounded(DataType type, int expectedSize, List<Vector> inputs) {
-        return createChecked(type, expectedSize, new GrowthLimit(expectedSize, inputs)::checkSize);
+        GrowthLimit limit = new GrowthLimit(expectedSize, inputs);
+        VectorBuilder builder = new VectorBuilder(type, expectedSize);
+        builder.sizeCheck = valueBytes -> {
+            limit.checkSize(valueBytes);
+            WideValues.reportGrowth(valueBytes, builder.size + 1, inputs);
+        };
+        return builder;
     }
 
     /** Returns a builder that passes the size of its strings or boxed values to {@code sizeCheck} before it grows. */

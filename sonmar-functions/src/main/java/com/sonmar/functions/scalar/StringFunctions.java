@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.VectorTooLargeException;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -246,5 +247,6 @@ final class StringFunctions {
         if (length > GrowthLimit.MAX_GROWTH_BYTES) {
             throw new VectorTooLargeException();
         }
+        WideValues.reportGrowth(length, 1, List.of());
     }
 }

@@ -10,6 +10,7 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -83,7 +84,8 @@ final class CubeQuery {
 
     private void flushStates() {
         if (!buffered.isEmpty()) {
-            Batches.splitRows(Batch.concatenate(rowTypes, buffered)).forEach(remainder);
+            WideStepPermits.PROCESS.runStep(() ->
+                    Batches.splitRows(Batch.concatenate(rowTypes, buffered)).forEach(remainder));
             readRowCount += bufferedRowCount;
             buffered.clear();
             bufferedRowCount = 0;

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -140,14 +141,14 @@ final class DeltaEvaluator {
 
     private long scanRows(List<Scan> part) {
         long[] rowCount = {0};
-        getScheduler().borrowArrays(pool -> {
+        WideStepPermits.PROCESS.runStep(() -> getScheduler().borrowArrays(pool -> {
             for (Scan scan : part) {
                 scan.executor.borrowSink(sink -> scan.read.scanRows(scan.columns, scan.rowRanges, pool, rows -> {
                     rowCount[0] += rows.rowCount();
                     sink.accept(rows);
                 }));
             }
-        });
+        }));
         return rowCount[0];
     }
 
