@@ -95,7 +95,7 @@ Two models that did not write these changes read them, and ran nothing.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `LargeQueryTest.wideValuesKillNoNode` | Two aggregates with long arguments gave `53200`, and are now split. They run on 9,000 and 600 rows instead of the whole table, and must be right. | Slightly weaker: no full-size case remains. The maximum's value is now compared. |
+| `LargeQueryTest.wideValuesKillNoNode` | Two aggregates with long arguments gave `53200`, and are now split. They run on 9,000 and 600 rows instead of the whole table, and must be right. | It was weaker, with no full-size case. Now `wideValuesInEveryRowKillNoNode` runs both original statements until a timeout, and `aggregatesWideValuesOverTheWholeTable` checks whole-table results. |
 | `AggregateHeapTest` | The subquery case ended the gateway in a full run, so it is an open bug again. | Weaker. It now checks the outcomes before it is skipped. |
 | `WriteReevaluationTest` | Two cases changed the isolation level after a write, which is now `25001` as in PostgreSQL. They expect that, and unchanged rows. | As strict |
 | `ReevaluatedScanTest` | One case failed by chance on [an open bug](bug-uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | Narrower alone; the bounds are unchanged. |

@@ -131,6 +131,35 @@ class LargeQueryTest {
         assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 
+    /** Each of the table's 15 loads has a run of wide values, so they are in both tiers and on every worker. */
+    @Test
+    void aggregatesWideValuesOverTheWholeTable() throws Exception {
+        String value = "repeat(digest, CASE WHEN id % 100000 < 100 THEN 10000 ELSE 1 END)";
+        assertThat(startQuery("SELECT count(*), (left(max(%s), 32) = max(digest))::int FROM items".formatted(value))
+                        .get())
+                .containsExactly(toRow(ROW_COUNT, 1));
+        assertThat(startQuery("SELECT count(*), sum(length(m)) FROM (SELECT max(%s) m FROM items GROUP BY id) g"
+                                .formatted(value))
+                        .get())
+                .containsExactly(toRow(ROW_COUNT, 32 * (ROW_COUNT + 15 * 100 * 9999)));
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
+    /** The arguments total 480 GB and 1.5 TB, so only the timeout ends these statements. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(repeat(digest, 10000)) FROM items",
+                "SELECT id, max(repeat('a', 1000000)) FROM items GROUP BY id"
+            })
+    void wideValuesInEveryRowKillNoNode(String sql) throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("SET statement_timeout = '5s'");
+            client.assertFails("57014", sql);
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
     @Test
     void repeatedOversizedAggregationKillsNoNode() throws SQLException {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
