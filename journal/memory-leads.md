@@ -24,3 +24,20 @@ Two leads were neither changed nor run again.
 
 - The [index of a table with random keys](key-locator.md) takes 24 bytes of disk for each archived row. It is a known issue.
 - Nothing slows producers while tiering lags. Full log disks refuse writes with `53100`, as the guarantees say, and lose none.
+
+## A paused log follower
+
+Log nodes had heaps of 128 MiB and 64 shards. Each client copied three rows of 6 MB, while one node was paused four times for 0.8 s and then for 8 s.
+Each case ran once, on 32 cores with a load above 300, so the writes were slow.
+
+| Case | Result |
+| --- | --- |
+| Default settings; 32 clients with 224 MiB of direct memory, and 64 with 128 MiB | All writes succeeded, and no node logged `OutOfMemoryError`. |
+| `log.failure-timeout=20s`, which keeps the paused node in its epochs; 64 clients | The leaders, which held the unsent requests, survived, and all writes succeeded. **The paused node exited** with `Java heap space`. |
+| The same, with a server that stops reading at an eighth of its heap | No node exited. 3 of 192 writes failed, since shards had no confirmed leader for 20 s. |
+
+The exit is open. Its likely cause, which no heap dump has confirmed: a server reads up to `rpc.max-in-flight-bytes`, 128 MiB, from each connection whatever its heap,
+and a follower refuses entries only once its event loop reaches them. The third case's limit was not adopted: it changes every node below 1 GiB, and one run does not show that it is safe.
+With a log heap below 1 GiB, set `rpc.max-in-flight-bytes` to an eighth of it on the log nodes; that also bounds their own unsent requests, and was not run.
+
+`LogReplyHeapTest` was not run again with the default timeouts, because that load would have decided the result.
