@@ -8,6 +8,7 @@ import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.restore.RecoveredShard;
 import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
@@ -51,6 +52,7 @@ public final class ClusterRestore {
     private final RestoredLog log;
     private final List<SavedCut> incompleteCuts = new ArrayList<>();
     private final List<String> lostObjects;
+    private final List<String> lostIndexes;
     private final List<String> laterLogIds;
 
     /**
@@ -105,6 +107,8 @@ public final class ClusterRestore {
             }
         }
         lostObjects = log.findLostObjects();
+        lostIndexes = List.copyOf(Maps.filterValues(listing.corruptIndexes(), this::mayLackEntries)
+                .keySet());
     }
 
     /** Throws SQLSTATE 55000 unless the disks prove that every acknowledged write and idempotency key is restored. */
@@ -194,7 +198,18 @@ public final class ClusterRestore {
             losses.add(
                     "Objects of the offloaded log are missing, so their tables cannot be read: " + lostObjects + ".");
         }
+        if (!lostIndexes.isEmpty()) {
+            losses.add("Indexes of the offloaded log are corrupt, so their entries are not restored: " + lostIndexes
+                    + ".");
+        }
         return losses;
+    }
+
+    /** Returns whether a table or a dropped saved cut may need an entry of {@code range} that the log lacks. */
+    private boolean mayLackEntries(SegmentRange range) {
+        return !log.coversRange(range)
+                && (!incompleteCuts.isEmpty()
+                        || catalog.getTables().stream().anyMatch(table -> !log.coversRange(range, table)));
     }
 
     private boolean isComplete(SavedCut cut) {

@@ -67,6 +67,17 @@ final class RestoredLog {
                 .toList();
     }
 
+    /** Returns whether the segments or the disks hold all of {@code range}. */
+    boolean coversRange(SegmentRange range) {
+        return range.end() <= findEndPosition(range.shard(), range.start());
+    }
+
+    /** Returns whether the log has the part of {@code range} that the snapshot of {@code table} lacks. */
+    boolean coversRange(SegmentRange range, TableEntry table) {
+        long start = Math.max(range.start(), getCoveredPosition(table, range.shard()));
+        return start >= range.end() || coversRange(new SegmentRange(range.shard(), start, range.end()));
+    }
+
     List<RecoveredShard> getShards() {
         return shards;
     }
@@ -90,10 +101,9 @@ final class RestoredLog {
 
     /** Returns whether the log is complete from the snapshot of {@code table} to {@code positions}. */
     boolean hasEntries(TableEntry table, List<Long> positions) {
-        return shards.stream().allMatch(shard -> {
-            long gap = findFirstGap(shard.shard(), getCoveredPosition(table, shard.shard()));
-            return positions.get(shard.shard()) <= (gap < shard.trimPosition() ? gap : shard.endPosition());
-        });
+        return shards.stream()
+                .map(RecoveredShard::shard)
+                .allMatch(shard -> positions.get(shard) <= findEndPosition(shard, getCoveredPosition(table, shard)));
     }
 
     /** Copies the required segments to {@code target}, and declares there that the lost positions have no entries. */
@@ -133,6 +143,12 @@ final class RestoredLog {
                 .forEach(
                         range -> lostRanges.add(new SegmentRange(shard, range.lowerEndpoint(), range.upperEndpoint())));
         return recovered.withoutEntries(end, "the disks end before the object store does");
+    }
+
+    /** Returns the position up to which the log is complete from {@code position} on. */
+    private long findEndPosition(int shard, long position) {
+        long gap = findFirstGap(shard, position);
+        return gap < shards.get(shard).trimPosition() ? gap : shards.get(shard).endPosition();
     }
 
     private long findFirstGap(int shard, long position) {

@@ -62,6 +62,7 @@ public final class OffloadStore {
     private final ObjectStore store;
     private final String rootLocation;
     private final @Nullable Long backupVersion;
+    private final Set<String> ignoredIndexLocations;
 
     /** The listed indexes that were written for a backup. */
     private final Map<SegmentRange, String> backupIndexLocations = new ConcurrentHashMap<>();
@@ -81,13 +82,15 @@ public final class OffloadStore {
     private record BlockEntries(List<DataEntry> entries) {}
 
     public OffloadStore(ObjectStore store, ClusterInfo cluster) {
-        this(store, store.toLocation(cluster.getObjectPrefix() + "/log/"), null);
+        this(store, store.toLocation(cluster.getObjectPrefix() + "/log/"), null, Set.of());
     }
 
-    private OffloadStore(ObjectStore store, String rootLocation, @Nullable Long backupVersion) {
+    private OffloadStore(
+            ObjectStore store, String rootLocation, @Nullable Long backupVersion, Set<String> ignoredIndexLocations) {
         this.store = store;
         this.rootLocation = rootLocation;
         this.backupVersion = backupVersion;
+        this.ignoredIndexLocations = ignoredIndexLocations;
     }
 
     /**
@@ -95,7 +98,12 @@ public final class OffloadStore {
      * backup and later ones, so they may precede the backup: an earlier catalog would misread their entries.
      */
     public OffloadStore forBackup(long version) {
-        return new OffloadStore(store, rootLocation, version);
+        return new OffloadStore(store, rootLocation, version, ignoredIndexLocations);
+    }
+
+    /** Returns this log with listings that omit the indexes at {@code locations}. */
+    public OffloadStore withoutIndexes(Set<String> locations) {
+        return new OffloadStore(store, rootLocation, backupVersion, Set.copyOf(locations));
     }
 
     /** Returns about how much heap {@code entry} takes. */
@@ -155,6 +163,23 @@ public final class OffloadStore {
         Map<Integer, List<SegmentRange>> rangesByShard = Collections.synchronizedMap(new TreeMap<>());
         runRequests(IntStream.range(0, shardCount).boxed(), shard -> rangesByShard.put(shard, listRanges(shard)));
         return List.copyOf(rangesByShard.values());
+    }
+
+    /** Reads the indexes of {@code ranges}, and returns the corrupt ones by location. It skips those deleted since their listing. */
+    public Map<String, SegmentRange> findCorruptIndexes(Stream<SegmentRange> ranges) {
+        Map<String, SegmentRange> rangesByLocation = new ConcurrentHashMap<>();
+        runRequests(ranges, range -> {
+            try {
+                readIndex(range);
+            } catch (SonmarException e) {
+                if (e.getState() == SqlState.DATA_CORRUPTED) {
+                    rangesByLocation.put(getIndexLocation(range), range);
+                } else if (e.getState() != SqlState.UNDEFINED_FILE) {
+                    throw e;
+                }
+            }
+        });
+        return rangesByLocation;
     }
 
     /** Deletes the corrupt indexes that were written for backups and end by {@code endPosition}, up to which the other segments are complete. */
@@ -317,7 +342,7 @@ public final class OffloadStore {
         NavigableMap<Long, SegmentRange> listing = new TreeMap<>();
         for (String location : store.list(rootLocation + shard + (backupVersion == null ? "/index/" : "/index"))) {
             Matcher name = OBJECT_NAME.matcher(location);
-            if (!name.find()) {
+            if (!name.find() || ignoredIndexLocations.contains(location)) {
                 continue;
             }
             SegmentRange range = toRange(shard, name);

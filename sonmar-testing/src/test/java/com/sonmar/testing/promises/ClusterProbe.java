@@ -2,6 +2,7 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSettings;
@@ -83,6 +84,12 @@ final class ClusterProbe implements AutoCloseable {
 
     List<String> listBackupObjects() {
         return archive.getStore().list(archive.getStore().toLocation("backups/"));
+    }
+
+    boolean hasBackup(long minVersion) {
+        return listBackupObjects().stream()
+                .map(location -> Longs.tryParse(location.substring(location.lastIndexOf('/') + 1)))
+                .anyMatch(version -> version != null && version >= minVersion);
     }
 
     /** Returns the position in shard 0 up to which the entry's snapshot holds the log. */

@@ -3,7 +3,6 @@ package com.sonmar.testing.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.primitives.Longs;
 import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.TestCluster;
 import java.sql.SQLException;
@@ -71,10 +70,7 @@ class RebuiltTableRestoreTest {
         try (ClusterProbe probe = new ClusterProbe(cluster)) {
             long version = probe.readCatalog().getVersion();
             cluster.getProcesses().startNode("tiering-1");
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> probe.listBackupObjects().stream()
-                            .map(location -> Longs.tryParse(location.substring(location.lastIndexOf('/') + 1)))
-                            .anyMatch(storedVersion -> storedVersion != null && storedVersion >= version));
+            await().atMost(Duration.ofMinutes(1)).until(() -> probe.hasBackup(version));
         }
     }
 }

@@ -1,0 +1,76 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.testing.RestoreSteps;
+import com.sonmar.testing.TestCluster;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A corrupt index of the offloaded log is a loss only if no disk and no other segment has its entries. */
+class CorruptIndexRestoreTest {
+    @Test
+    void disksReplaceCorruptIndexes() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            corruptIndexes(cluster, "/index");
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+
+            assertThat(steps.runRestore()).contains("No acknowledged write is lost");
+
+            steps.startRemainingNodes();
+            assertThat(cluster.queryRows("SELECT sum(id) FROM orders")).containsExactly(List.of("3"));
+        }
+    }
+
+    @Test
+    void restoreWithoutDisksNamesTheCorruptIndex() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            List<String> locations = corruptIndexes(cluster, "/index-");
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata();
+
+            assertThat(steps.runRestore()).contains("--allow-data-loss").contains(locations);
+            assertThat(steps.runRestore("--allow-data-loss"))
+                    .contains("Restored 1 tables")
+                    .contains(locations);
+
+            steps.startRemainingNodes();
+            assertThat(cluster.queryRows("SELECT id FROM orders")).containsExactly(List.of("1"));
+        }
+    }
+
+    private static TestCluster startCluster() {
+        return TestCluster.start(options -> options.putSetting("log.shards", "1")
+                .putSetting("tiering.expiry-interval", "300ms")
+                .putSetting("tiering.offload-interval", "1h"));
+    }
+
+    /**
+     * Stores row 1 in a segment under {@code index/} and row 2 in one under {@code index-VERSION/}. Then it corrupts the
+     * objects whose location contains {@code infix}, and returns their locations.
+     */
+    private static List<String> corruptIndexes(TestCluster cluster, String infix) throws SQLException {
+        cluster.execute(
+                "CREATE TABLE former (id int)",
+                "CALL sonmar.pause_tiering('former')",
+                "INSERT INTO former VALUES (1)",
+                "CALL sonmar.backup()",
+                "INSERT INTO former VALUES (2)",
+                "ALTER TABLE former RENAME TO orders");
+        try (ClusterProbe probe = new ClusterProbe(cluster)) {
+            long version = probe.readCatalog().getVersion();
+            await().atMost(Duration.ofMinutes(1)).until(() -> probe.hasBackup(version));
+            cluster.getProcesses().killNode("tiering-1");
+            List<String> locations = probe.listObjects().stream()
+                    .filter(location -> location.contains("/log/0" + infix))
+                    .toList();
+            assertThat(locations).anyMatch(location -> location.contains("/index-"));
+            locations.forEach(location -> probe.getStore().write(location, new byte[100]));
+            return locations;
+        }
+    }
+}
