@@ -4,5 +4,5 @@
 - **How it showed:** A worker whose disk was full at its first archive read failed every later one with `XX000`, `NoClassDefFoundError`.
 - **Cause:** zstd-jni unpacks its native library on first use, in a class initializer, which the JVM never repeats. Snappy, which Kafka sources use, also unpacks one.
 - **Fix:** The roles that use these libraries load them when they start.
-- **Cost:** Such a node does not start while its temporary directory is full.
+- **Cost:** Such a node then [did not start](bug-full-temporary-directory-blocks-start.md) with a full temporary directory, which is fixed.
 - **Test:** `NodeLifecycleTest.workersReadTheirFirstFileWithFullDisks`, which fails without the fix. Snappy has no test.

@@ -1,6 +1,5 @@
 package com.sonmar.node;
 
-import com.github.luben.zstd.util.Native;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.sonmar.common.concurrent.Futures;
@@ -35,7 +34,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.xerial.snappy.Snappy;
 
 /** One node: the transport, the HTTP server, the metadata client and the role that uses them. */
 public final class Node implements AutoCloseable {
@@ -70,10 +68,10 @@ public final class Node implements AutoCloseable {
         if (Set.of(Role.GATEWAY, Role.WORKER, Role.SCANNER).contains(settings.get(NodeSettings.ROLE))) {
             CarrierWatchdog.startOnce();
         }
-        loadCompressionLibraries(settings.get(NodeSettings.ROLE));
         String host = settings.get(NodeSettings.HOST);
         Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
         resources.register(DirectoryLock.acquire(dataDirectory));
+        CompressionLibraries.loadLibraries(settings.get(NodeSettings.ROLE), dataDirectory);
         NettyTransport transport = new NettyTransport(settings);
         resources.register(transport::close);
         NodeAddress rpcAddress = transport.listen(new NodeAddress(host, settings.get(NodeSettings.RPC_PORT)));
@@ -216,16 +214,6 @@ public final class Node implements AutoCloseable {
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
-        }
-    }
-
-    /** A library's first use unpacks it into the temporary directory. If that is full, its class stays unusable. */
-    private static void loadCompressionLibraries(Role role) {
-        if (Set.of(Role.GATEWAY, Role.WORKER, Role.SCANNER, Role.TIERING).contains(role)) {
-            Native.load();
-        }
-        if (role == Role.GATEWAY) {
-            LOG.debug("Loaded Snappy {} for Kafka sources", Snappy.getNativeLibraryVersion());
         }
     }
 }
