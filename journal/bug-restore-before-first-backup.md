@@ -6,5 +6,7 @@
 - **Fix:** `InitialBackup` matches the disks with the clusters that have a heartbeat and no backup, or with `--cluster-id`. If the disks have
   position 0 of exactly the configured shards, it stores the empty backup of version 0, and the restore continues as usual.
 - **Cost:** Two more listings for each restore, and a second scan of the disks in this case. The empty backup stays if the restore then refuses.
-- **Open:** If no tiering node has ever reached the store, there is no heartbeat, and a disk has only a hash of the cluster ID. That needs a change of the disk format.
-- **Test:** `FirstBackupRestoreTest`; the open case is expected to fail.
+- **Without a heartbeat:** If no tiering node had ever reached the store, nothing named the cluster, because `identity` has only a hash of its ID. A log node now writes the ID to `cluster-id` at its start,
+  and a restore takes it as a candidate for that hash. Writes do not depend on the store, and `identity` keeps its format. A node whose disk is full starts without the file; one intact copy suffices.
+- **A wrong bucket** looks the same. So `restore` refuses, and stores nothing, if the log has been trimmed, which only a tiering node does. If the bucket has other clusters' backups, it names the ID and needs `--cluster-id`.
+- **Test:** `FirstBackupRestoreTest`.

@@ -21,14 +21,19 @@ final class InitialBackup {
     private InitialBackup() {}
 
     /**
-     * Stores it if the disks of {@code nodes} belong to a cluster without a backup, and then returns the ID of that cluster. A disk
-     * has only a hash of the ID, so the candidates are {@code requestedClusterId} or the clusters with a heartbeat.
+     * Stores it if the disks of {@code nodes} belong to a cluster without a backup, and then returns the ID of that cluster. A disk's
+     * identity has only a hash of the ID, so the candidates are {@code requestedClusterId}, or else the clusters with a heartbeat
+     * and those that the nodes name.
      */
     static Optional<String> writeIfMissing(
             ObjectStore store, RpcClient rpc, List<Member> nodes, int shardCount, @Nullable String requestedClusterId) {
         List<BackupName> names = BackupName.listNames(store, null);
-        Set<String> candidates = new HashSet<>(
-                requestedClusterId == null ? LogMarkers.listStartedClusterIds(store) : List.of(requestedClusterId));
+        List<String> knownClusterIds =
+                requestedClusterId == null ? LogMarkers.listStartedClusterIds(store) : List.of(requestedClusterId);
+        Set<String> candidates = new HashSet<>(knownClusterIds);
+        if (requestedClusterId == null) {
+            candidates.addAll(LogDisks.readClusterIds(rpc, nodes));
+        }
         names.forEach(name -> candidates.remove(name.clusterId()));
         if (nodes.isEmpty() || candidates.isEmpty()) {
             return Optional.empty();
@@ -42,9 +47,28 @@ final class InitialBackup {
         }
         CatalogBackup backup =
                 new CatalogBackup(new ClusterInfo(logIds.iterator().next(), shardCount), List.of());
-        checkDisks(LogDisks.scanDisks(rpc, nodes, backup), backup.cluster());
+        LogDisks disks = LogDisks.scanDisks(rpc, nodes, backup);
+        if (!knownClusterIds.contains(backup.cluster().clusterId())) {
+            checkStoreUnreached(store, disks, backup.cluster(), !names.isEmpty());
+        }
+        checkDisks(disks, backup.cluster());
         new BackupStore(store).writeBackup(backup);
         return Optional.of(backup.cluster().clusterId());
+    }
+
+    /** Throws if {@code store}, which has no trace of {@code cluster}, is probably not its store. Only a tiering node trims the log. */
+    private static void checkStoreUnreached(
+            ObjectStore store, LogDisks disks, ClusterInfo cluster, boolean hasOtherBackups) {
+        boolean isTrimmed = disks.inventories().stream()
+                .flatMap(disk -> disk.records().stream())
+                .anyMatch(record -> record.trimPosition() > 0);
+        if (isTrimmed || hasOtherBackups) {
+            throw SqlState.UNDEFINED_FILE.toException(
+                    "there is no backup under %s of cluster %s, to which the disks belong. Check the object-store settings%s",
+                    store.toLocation(BackupName.ROOT_PREFIX),
+                    cluster.clusterId(),
+                    isTrimmed ? "" : ", or pass that ID as --cluster-id if the cluster has never reached its store");
+        }
     }
 
     /** Throws unless {@code disks} have the start of each shard of {@code cluster}, and no other shard. */

@@ -41,6 +41,13 @@ record LogDisks(RpcClient rpc, List<Inventory> inventories) {
         return logIdsByNode;
     }
 
+    /** Returns the unverified cluster IDs that {@code nodes} have stored. */
+    static List<String> readClusterIds(RpcClient rpc, List<Member> nodes) {
+        return callNodes(rpc, nodes, RestoreProtocol.READ_CLUSTER_ID, true).stream()
+                .filter(clusterId -> !clusterId.isEmpty())
+                .toList();
+    }
+
     private static <Q, R> List<R> callNodes(RpcClient rpc, List<Member> nodes, RpcMethod<Q, R> method, Q request) {
         List<CompletableFuture<R>> replies = nodes.stream()
                 .map(node -> rpc.call(node.rpcAddress(), method, request, TIMEOUT)

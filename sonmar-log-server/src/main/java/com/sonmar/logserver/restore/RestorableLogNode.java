@@ -36,6 +36,7 @@ public final class RestorableLogNode implements RoleService {
 
     private final NodeContext context;
     private final Path directory;
+    private final ClusterIdFile clusterIdFile;
     /** Runs all access to the disk, and the start after a restore. */
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-restore").daemon().factory());
@@ -51,6 +52,7 @@ public final class RestorableLogNode implements RoleService {
     private RestorableLogNode(NodeContext context) {
         this.context = context;
         directory = LogNode.getWalDirectory(context);
+        clusterIdFile = new ClusterIdFile(context.dataDirectory());
     }
 
     public static RestorableLogNode start(NodeContext context) {
@@ -71,6 +73,10 @@ public final class RestorableLogNode implements RoleService {
                             DiskIdentity.addLogId(disk, logId);
                             return true;
                         }));
+        context.rpcServer()
+                .register(
+                        RestoreProtocol.READ_CLUSTER_ID,
+                        _ -> role.submitRequest(_ -> role.clusterIdFile.readClusterId()));
         return role;
     }
 
@@ -135,6 +141,7 @@ public final class RestorableLogNode implements RoleService {
     private void startNode() {
         context.metadata().joinCluster();
         node = LogNode.start(context);
+        clusterIdFile.storeClusterId(context.metadata().getClusterInfo().clusterId());
     }
 
     private <T> CompletableFuture<T> submitRequest(DiskOperation<T> operation) {

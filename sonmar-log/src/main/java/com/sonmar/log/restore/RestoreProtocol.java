@@ -16,6 +16,10 @@ public final class RestoreProtocol {
     public static final RpcMethod<LogIds, LogIds> FIND_LOG_IDS =
             new RpcMethod<>("log.findLogIds", LogIds.class, LogIds.class);
 
+    /** Returns the unverified cluster ID in the node's data directory, or an empty string. The request's value is unused. */
+    public static final RpcMethod<Boolean, String> READ_CLUSTER_ID =
+            new RpcMethod<>("log.readClusterId", Boolean.class, String.class);
+
     /** Makes the disk belong also to the log with the given ID. */
     public static final RpcMethod<String, Boolean> ADD_LOG_ID =
             new RpcMethod<>("log.addLogId", String.class, Boolean.class);

@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.logserver.wal.FileDisk;
+import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.TestCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loses all metadata nodes before the cluster's first backup. */
 class FirstBackupRestoreTest {
@@ -21,9 +23,33 @@ class FirstBackupRestoreTest {
 
     /** The store is then as if no tiering node had ever reached it. */
     @Test
-    @ExpectedToFail(value = "a disk has only a hash of the cluster ID", withExceptions = AssertionError.class)
     void disksRestoreAClusterWithoutAHeartbeat() throws Exception {
         assertRestoresRows(store -> store.deleteObjects(store.toLocation("backups/"), _ -> true));
+    }
+
+    /** The store is then as if the restore had the settings of another, empty bucket. */
+    @Test
+    void trimmedDisksRefuseAStoreWithoutTheirCluster() throws Exception {
+        try (TestCluster cluster = TestCluster.start(
+                options -> options.putSetting("log.shards", "1").putSetting("tiering.offload-interval", "300ms"))) {
+            cluster.execute("CREATE TABLE orders (id int)", "INSERT INTO orders VALUES (1)");
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                await().atMost(Duration.ofMinutes(1)).until(() -> hasStoredTrim(cluster, "log-1"));
+                cluster.getProcesses().killNode("tiering-1");
+                probe.getStore().deleteObjects(probe.getStore().toLocation("backups/"), _ -> true);
+            }
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+
+            assertThat(steps.runRestore("--allow-data-loss")).contains("Check the object-store settings");
+        }
+    }
+
+    private static boolean hasStoredTrim(TestCluster cluster, String nodeName) throws IOException {
+        try (FileDisk disk = new FileDisk(
+                cluster.getProcesses().getNode(nodeName).dataDirectory().resolve("wal"))) {
+            return new ShardRecordFiles(disk).getRecords().stream().anyMatch(record -> record.trimPosition() > 0);
+        }
     }
 
     private static void assertRestoresRows(Consumer<ObjectStore> prepareStore) throws Exception {
