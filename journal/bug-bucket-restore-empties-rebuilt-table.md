@@ -10,5 +10,5 @@
 - **Cost:** Each such backup copies the untiered log that no segment holds yet, and offloading copies it again later. The backup, and the expiry and offloading that need it, wait for that copy and for
   every shard. An earlier release ignores the copies.
 - **Limits:** A backup between the `TRUNCATE` and the rows of one `COMMIT` has the table as readers saw it then, until the rows are tiered. Rows that `INSERT` and `DELETE` move between tables are restored
-  by each table's own tiering. A restore with too few disks applies the catalog changes on them, also where it reports that writes may be missing.
+  by each table's own tiering, which is [an open bug](bug-bucket-restore-splits-move.md). A restore with too few disks applies the catalog changes on them, also where it reports that writes may be missing.
 - **Test:** `RebuiltTableRestoreTest`, `BackupLogTest`.

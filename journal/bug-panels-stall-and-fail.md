@@ -11,6 +11,8 @@ All three were found by the developer, which is a model, in benchmarks.
 - A load that outlasted the retained changes was discarded and repeated. The changes that a load or partition lacks may now take five times the usual limit.
   `SegmentStoreTest.retainsTheChangesThatAPartitionLacks` tests the partition's case.
 
+Neither is confirmed as the cause, so the README lists the stall as open. It has no expected-failure test: it was seen once, on many hosts, and no smaller load is known to show it.
+
 ## Dimension joins fail in the varied workload
 
 This is open. The lead was that `CpuThrottle` charges elapsed time. By its code, a query sleeps only after 32 slices, and waiting counts at most 10 ms for each, so only a query with
