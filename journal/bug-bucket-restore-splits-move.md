@@ -4,11 +4,11 @@ This is open.
 
 - **Found by:** a model that tested the operator's tools. The manual had it only as a caveat.
 - **How it showed:** A transaction moved 100 rows with `INSERT ... SELECT` and `DELETE`. One of the two tables was tiered, a periodic backup followed, and all metadata and log disks were lost.
-  The restored tables together did not have 100 rows.
+  The restored tables together had 0 rows if the source was the tiered one, and 200 if the target was.
 - **Cause:** A periodic backup has each table's newest snapshot, and those end at different log positions. The offloaded log, which would even them out, is two to four minutes old.
   With the `DELETE` and without the `INSERT`, even rows that an earlier `sonmar.backup()` covered are lost.
 - **Not affected:** A restore with two of three log disks, and a move that ended before `sonmar.backup()` or that both tables have tiered.
-- **Tried:** Copying the untiered log before every backup, as [before one with DDL](bug-bucket-restore-empties-rebuilt-table.md). It changes one condition in `BackupStore`. `TieringRecoveryTest` passed with it, and `BackupLogTest`, which requires that other backups copy nothing, failed.
+- **Tried:** Copying the untiered log before every backup, as [before one with DDL](bug-bucket-restore-empties-rebuilt-table.md). It changes one condition in `BackupStore`. `TieringRecoveryTest` passed with it, and `BackupLogTest`, which requires that other backups copy nothing, failed. The run of `MovedRowsRestoreTest` with it did not finish in time.
   It was dropped for these reasons, which follow from the code and were not measured:
   - Tiering changes the catalog in every round, so nearly the whole log would be uploaded twice.
   - One node copies all shards, and trimming and offloading wait for the backup. Above that node's bandwidth the log disks would fill, and one unavailable shard would stop every backup. Both are worse than the bug.
