@@ -7,5 +7,5 @@
   If the swap held a write lock, it has read the table, and its copy would lack the rest. A write with a key then fails with `55006` (HTTP 409), which the producer reports as `UNKNOWN`.
 - **Rejected:** `0A000`, as for a dropped column. It is HTTP 400, on which the producer splits the batch and sends it again with new keys.
 - **Cost:** After `55006` the write stays partial and the producer stops. A producer of cdba4a43 reports it as `NOT_WRITTEN`. As in cdba4a43, the rest of a write can arrive in a table just after its rotation.
-- **Limit:** A key belongs to its table. An upload that is retried after a rotation for another reason, such as a lost reply, still goes to the new table.
+- **Since then:** Completing in the renamed table lost rows, and [was undone](bug-started-write-escapes-name-guard.md). A retry after a lost reply was [a bug of its own](bug-rotation-duplicates-batch-after-lost-reply.md).
 - **Test:** `ReusedNameTest`, and `EventProducerTest.aPartlyStoredBatchOfAReplacedTableIsNotSentAgain`.

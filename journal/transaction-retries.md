@@ -66,8 +66,8 @@ show a key only after their earlier DDL has committed. If that has truncated the
 | `ON CONFLICT` over a buffered row that another session deletes or changes; a copy and `TRUNCATE` beside a writer | Run: `40001`. |
 | A key after `22012` or `57014`; a retry with `pg_backend_pid()`, or with another comment | Run: the first two are new writes at a new cut, and the others are applied once. |
 | A query between a work table's fill and its copy | Reproduced, and [fixed](bug-query-hides-work-table-from-retry.md). |
-| A partial load whose column was copied and dropped | Reproduced, and open. Storing the rows would lose that column's values without an error, so the retry fails with `0A000`. |
-| A skipped statement reports the current row count | Reproduced, and open. It has no key, so no record has its count. In a block its tag is sent before the key arrives. |
+| A partial load whose column was copied and dropped | Reproduced, and [open](bug-interrupted-load-of-dropped-column.md). |
+| A skipped statement reports the current row count | Reproduced, and [fixed outside a block](bug-skipped-statement-reports-current-count.md). |
 | A failed message with `EXECUTE`, or with 270,000 statements | Run: nothing is stored. On a small heap the second is refused with `53200`. |
 
 ## Costs

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,8 +62,10 @@ final class BufferedTransaction implements WriteTransaction {
     /** By table ID and client's key, those of {@code unstoredKeys} whose writes are deferred, and not added again yet. */
     private final Table<Long, String, DeferredKey> deferredKeys = HashBasedTable.create();
 
+    private final CoveredRowCounts coveredRowCounts = new CoveredRowCounts(coverageByTableId);
     private final FollowingWriteGuard followingWriteGuard = new FollowingWriteGuard();
     private final CutDependencies dependencies;
+    private final ReloadKeys reloadKeys;
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -94,26 +97,29 @@ final class BufferedTransaction implements WriteTransaction {
         this.context = context;
         this.permit = permit;
         dependencies = new CutDependencies(context);
+        reloadKeys = new ReloadKeys(context, dependencies);
         totalMemory = memory;
         this.memory = memory.createChild();
         memoryBySavepoint.put(0, this.memory);
     }
 
     @Override
-    public long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut) {
+    public long add(WriteCommand command, WriteOptions sessionOptions, @Nullable Supplier<PinnedCut> transactionCut) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
-        CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
+        CutEvaluator cut = new CutEvaluator(
+                context, command.table(), sessionOptions.timeZone(), sessionOptions.userName(), rowLists);
         cut.setTransactionCut(transactionCut);
-        recordLayout(options);
-        if (options.idempotencyKey() != null) {
-            outcome.getNameGuard().recordIdempotentWrite(context.cuts().getCatalog(), command.table());
+        recordLayout(sessionOptions);
+        if (sessionOptions.idempotencyKey() instanceof String key) {
+            outcome.getNameGuard().recordIdempotentWrite(context.cuts(), command.table(), key);
         }
         dependsOnTransactionCut |=
                 transactionCut != null && !command.listSourceTables().isEmpty();
         int writeIndex = writes.size();
         boolean followsBufferedWrites = hasWrites(command.table().id());
         try {
+            WriteOptions options = reloadKeys.resolveKey(command, sessionOptions, cut);
             long rowCount = command.readsTargetRows()
                             && copyIndexesByTableId.get(command.table().id()) instanceof Integer copyIndex
                     ? addChangeOfCopiedTable((RegisteredWrite) writes.get(copyIndex), command, options, cut)
@@ -178,18 +184,26 @@ final class BufferedTransaction implements WriteTransaction {
         try {
             Set<Integer> skippedIndexes = RetriedMoves.selectSkippedWrites(coverageByTableId, losesRows, memory);
             dependencies.checkWrites(skippedIndexes, getCountChange(true));
+            coveredRowCounts.readOriginalCounts(skippedIndexes);
             for (int writeIndex : skippedIndexes) {
                 if (writeIndex < appendedWriteCount) {
                     throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
                             "another attempt of this message has run at the same time; retry it");
                 }
-                writes.set(writeIndex, new SkippedWrite(((ConditionalWrite) writes.get(writeIndex)).getRowCount()));
+                long rowCount = findOriginalRowCount(writeIndex)
+                        .orElse(((ConditionalWrite) writes.get(writeIndex)).getRowCount());
+                writes.set(writeIndex, new SkippedWrite(rowCount));
                 hasSkippedWrites = true;
             }
             return skippedIndexes;
         } catch (SonmarException e) {
             throw outcome.translateFailureBeforeAppend(e);
         }
+    }
+
+    @Override
+    public Optional<Long> findOriginalRowCount(int savepoint) {
+        return coveredRowCounts.findOriginalCount(savepoint);
     }
 
     @Override
@@ -367,7 +381,7 @@ final class BufferedTransaction implements WriteTransaction {
             List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : ConditionalRun.mergeWrites(writes.subList(appendedWriteCount, endIndex))) {
                 followingWriteGuard.claimWrite(write);
-                rowCounts.addAll(write.append(countChange));
+                rowCounts.addAll(coveredRowCounts.appendWrite(write, countChange));
             }
             appendedWriteCount = endIndex;
             return rowCounts;

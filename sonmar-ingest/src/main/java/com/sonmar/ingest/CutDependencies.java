@@ -111,6 +111,14 @@ final class CutDependencies {
         }
     }
 
+    /** Returns whether a write with a key, of this group or a retried one of an earlier group, has copied {@code table} to another one. */
+    boolean hasKeyedReader(TableDefinition table) {
+        return entries.stream()
+                .anyMatch(entry -> (entry.hasKey() || entry.writeIndex() == EARLIER_GROUP_INDEX)
+                        && entry.getTable().id() != table.id()
+                        && entry.inputs().readsTable(table));
+    }
+
     void rollBackTo(int writeIndex) {
         while (!entries.isEmpty() && entries.getLast().writeIndex() >= writeIndex) {
             entries.removeLast();

@@ -62,7 +62,7 @@ final class IdempotentRequest {
         }
         this.log = log;
         this.clientKey = clientKey;
-        this.scopedKey = table.id() + ":" + clientKey;
+        this.scopedKey = UniqueKeys.isUnique(clientKey) ? clientKey : table.id() + ":" + clientKey;
         this.logKey = scopedKey;
         this.shortcutLookup = log.findRegistration(getShortcutKey());
     }
@@ -169,10 +169,11 @@ final class IdempotentRequest {
                         getShortcutKey(), new RequestRegistration(new byte[0], MessageCodec.encode(logKey)));
     }
 
-    /** Records that a transaction has appended the writes with {@code digest}, which follow that of {@code registration}. */
-    void recordCommit(KeyRegistration registration, String digest) {
+    /** Records that a transaction has appended the writes with {@code digest}, which {@code registration} covers. */
+    void recordCommit(KeyRegistration registration, String digest, long[] rowCounts) {
         Futures.getResult(log.registerRequest(
-                toCommitKey(registration, digest), new RequestRegistration(new byte[0], new byte[0])));
+                toCommitKey(registration, digest),
+                new RequestRegistration(new byte[0], MessageCodec.encode(rowCounts))));
     }
 
     /** Returns whether this is the first attempt to claim the writes after that of {@code registration}, since the table's last TRUNCATE. */
@@ -183,9 +184,12 @@ final class IdempotentRequest {
         return MessageCodec.decode(claim.context(), String.class).equals(attemptId);
     }
 
-    boolean hasRecordedCommit(KeyRegistration registration, String digest) {
+    /** Returns the row counts that {@link #recordCommit} has stored. A record of an earlier format has none. */
+    Optional<long[]> findCommit(KeyRegistration registration, String digest) {
         return Futures.getResult(log.findRegistration(toCommitKey(registration, digest)))
-                .isPresent();
+                .map(stored -> stored.context().length == 0
+                        ? new long[0]
+                        : MessageCodec.decode(stored.context(), long[].class));
     }
 
     /** Returns the row count of each part that is committed. {@code shards} has the shard of each identity. */

@@ -2,20 +2,24 @@ package com.sonmar.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,15 @@ import org.jspecify.annotations.Nullable;
  * another cut} than that write, and only once they are known to be complete.
  */
 final class KeyCoverage {
+    /** Limits the size of a record in the log. */
+    private static final int MAX_ROW_COUNTS = 10_000;
+
+    private static final String PRECEDING_PREFIX = "preceding:";
+
     private final NavigableMap<Integer, Entry> entriesByWriteIndex = new TreeMap<>();
+
+    /** By write index, the final row count of each appended write that has a digest. */
+    private final NavigableMap<Integer, Long> appendedRowCounts = new TreeMap<>();
 
     /** The other tables from which a skipped write has computed a change. */
     private final Set<Long> skippedSourceIds = new HashSet<>();
@@ -123,8 +135,61 @@ final class KeyCoverage {
     void recordCommit() {
         Map.Entry<Integer, RegisteredWrite> covering = findCoveringWrite();
         if (covering != null && digestFollowingWrites(covering.getKey()) instanceof String digest) {
-            covering.getValue().recordCommit(digest);
+            covering.getValue()
+                    .recordCommit(
+                            digest,
+                            toRecordedCounts(
+                                    appendedRowCounts.tailMap(covering.getKey()).values()));
         }
+    }
+
+    void recordRowCount(int writeIndex, long rowCount) {
+        if (entriesByWriteIndex.get(writeIndex) instanceof Entry entry && entry.digest() != null) {
+            appendedRowCounts.put(writeIndex, rowCount);
+        }
+    }
+
+    /** Call it before {@code write} is appended. From its first part on, a retry skips the covered writes before it. */
+    void recordPrecedingRowCounts(RegisteredWrite write) {
+        if (write.coversPrecedingWrites()
+                && !write.hasStoredPart()
+                && !write.getParts().isEmpty()
+                && findCoveringWrite() instanceof Map.Entry<Integer, RegisteredWrite> covering
+                && covering.getValue().equals(write)
+                && digestWrites(entriesByWriteIndex.headMap(covering.getKey()).values()) instanceof String digest) {
+            write.recordCommit(
+                    PRECEDING_PREFIX + digest,
+                    toRecordedCounts(
+                            appendedRowCounts.headMap(covering.getKey()).values()));
+        }
+    }
+
+    /** Returns, by write index, the row counts that earlier attempts have recorded for the covered writes. */
+    Map<Integer, Long> findRecordedRowCounts() {
+        Map<Integer, Long> rowCounts = new HashMap<>();
+        Map.Entry<Integer, RegisteredWrite> covering = findCoveringWrite();
+        if (covering != null && covering.getValue().isRetry()) {
+            readRowCounts(
+                    covering.getValue(), PRECEDING_PREFIX, entriesByWriteIndex.headMap(covering.getKey()), rowCounts);
+            readRowCounts(covering.getValue(), "", entriesByWriteIndex.tailMap(covering.getKey()), rowCounts);
+        }
+        return rowCounts;
+    }
+
+    private static void readRowCounts(
+            RegisteredWrite covering, String digestPrefix, Map<Integer, Entry> entries, Map<Integer, Long> output) {
+        Map<Integer, Entry> covered = Maps.filterValues(entries, entry -> !(entry.write() instanceof RegisteredWrite));
+        List<Integer> writeIndexes = List.copyOf(covered.keySet());
+        if (digestWrites(covered.values()) instanceof String digest) {
+            covering.findCommit(digestPrefix + digest)
+                    .filter(rowCounts -> rowCounts.length == writeIndexes.size())
+                    .ifPresent(rowCounts -> IntStream.range(0, rowCounts.length)
+                            .forEach(index -> output.put(writeIndexes.get(index), rowCounts[index])));
+        }
+    }
+
+    private static long[] toRecordedCounts(Collection<Long> rowCounts) {
+        return rowCounts.size() > MAX_ROW_COUNTS ? new long[0] : Longs.toArray(rowCounts);
     }
 
     private Map.@Nullable Entry<Integer, RegisteredWrite> findCoveringWrite() {
@@ -158,7 +223,7 @@ final class KeyCoverage {
     private boolean isCommitted(Map.Entry<Integer, RegisteredWrite> covering) {
         return listKeyedWrites().values().stream().allMatch(RegisteredWrite::isComplete)
                 && digestFollowingWrites(covering.getKey()) instanceof String digest
-                && covering.getValue().hasRecordedCommit(digest);
+                && covering.getValue().findCommit(digest).isPresent();
     }
 
     /** Returns null unless writes without a key follow {@code coveringIndex}, and all of them have a digest. */

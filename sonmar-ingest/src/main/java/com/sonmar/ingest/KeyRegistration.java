@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param digests of the parts or the plan, and then of the request as the client sent it, if that is known
  */
 record KeyRegistration(List<HashCode> digests, Attempt attempt) {
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
     private static final int DIGEST_BYTES = 32;
 
     /**
@@ -31,6 +31,7 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
      * @param precedingDigest of the statements that the key {@linkplain KeyCoverage covers} and that precede its write, or null
      * @param deleteDigest see {@link WriteOptions.Statement#deleteDigest}
      * @param catalogVersion see {@link WriteOptions#catalogVersion}; null before format version 4
+     * @param tableId the table whose shards {@code layout} refers to; null before format version 5
      */
     record Attempt(
             int formatVersion,
@@ -41,7 +42,8 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
             boolean followsTruncate,
             @Nullable String precedingDigest,
             @Nullable String deleteDigest,
-            @Nullable Long catalogVersion) {}
+            @Nullable Long catalogVersion,
+            @Nullable Long tableId) {}
 
     static KeyRegistration decode(RequestRegistration stored, String clientKey) {
         Attempt attempt = MessageCodec.decode(stored.context(), Attempt.class);

@@ -204,12 +204,6 @@ final class PartAppender {
             hasArchiveChanged = true;
             return;
         }
-        if (catalog.isNameReused(table)) {
-            // The check depends on whether a part is stored.
-            List<Completion> received = waitForInFlightParts();
-            completions.addAll(received);
-            inFlightCount = received.size();
-        }
         context.checkNoValueLost(catalog, parts, outcome);
         if (isConditional && readVersion != null) {
             context.checkNames(catalog, parts, true, outcome);
@@ -270,11 +264,9 @@ final class PartAppender {
         }
     }
 
-    private List<Completion> waitForInFlightParts() {
-        List<Completion> received = new ArrayList<>();
+    private void waitForInFlightParts() {
         while (inFlightCount > 0) {
-            received.add(takeCompletion());
+            takeCompletion();
         }
-        return received;
     }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -227,8 +228,8 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                         requireNonNull(registration).attempt().precedingDigest());
     }
 
-    void recordCommit(String digest) {
-        request.recordCommit(requireNonNull(registration), digest);
+    void recordCommit(String digest, long[] rowCounts) {
+        request.recordCommit(requireNonNull(registration), digest, rowCounts);
     }
 
     /** Throws 40003 if another attempt has begun to append the statements that follow this write. */
@@ -238,8 +239,8 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
         }
     }
 
-    boolean hasRecordedCommit(String digest) {
-        return request.hasRecordedCommit(requireNonNull(registration), digest);
+    Optional<long[]> findCommit(String digest) {
+        return request.findCommit(requireNonNull(registration), digest);
     }
 
     boolean writesAnyKey(Set<RowKey> keys) {
@@ -439,7 +440,8 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                         precedingChanges.truncation() != Truncation.NONE,
                         precedingChanges.digest(),
                         precedingChanges.deleteDigest(),
-                        catalogVersion));
+                        catalogVersion,
+                        table.id()));
     }
 
     private Remainder evaluateRemainder(@Nullable KeyRegistration earlier) {
@@ -472,8 +474,23 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
     }
 
     private List<Part> listAllParts() {
-        return requireNonNullElseGet(remainder.evaluation(), () -> source.evaluateRetry(requireNonNull(registration)))
+        return requireNonNullElseGet(remainder.evaluation(), () -> repeatEvaluation(requireNonNull(registration)))
                 .parts();
+    }
+
+    /** A {@linkplain UniqueKeys unique key} may be registered for another table. This one takes the missing rows if they form the same parts. */
+    private Evaluation repeatEvaluation(KeyRegistration earlier) {
+        if (!(earlier.attempt().tableId() instanceof Long tableId) || tableId == table.id()) {
+            return source.evaluateRetry(earlier);
+        }
+        if (source instanceof RepeatableRows) {
+            Evaluation evaluation = source.evaluateFirstAttempt();
+            if (PartLayout.of(evaluation.parts(), evaluation.routingHash())
+                    .equals(earlier.attempt().layout())) {
+                return evaluation;
+            }
+        }
+        throw outcome.createReplacedTableError(table.name());
     }
 
     private List<RowKey> listKeys(Part part) {
@@ -490,13 +507,13 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
     private Remainder evaluateRetry(KeyRegistration earlier) {
         PartLayout layout = earlier.attempt().layout();
         if (followsTruncate) {
-            return Remainder.ofAllParts(source.evaluateRetry(earlier), layout != null);
+            return Remainder.ofAllParts(repeatEvaluation(earlier), layout != null);
         }
         if (layout == null) {
             OptionalLong rowCount = earlier.attempt().cut() == null ? OptionalLong.empty() : request.findCompletion();
             return rowCount.isPresent()
                     ? Remainder.ofCompleteWrite(rowCount.getAsLong())
-                    : Remainder.ofAllParts(source.evaluateRetry(earlier), false);
+                    : Remainder.ofAllParts(repeatEvaluation(earlier), false);
         }
         List<OptionalLong> rowCounts = findStoredParts(earlier, layout);
         long storedRowCount =
@@ -506,7 +523,7 @@ final class RegisteredWrite implements BufferedWrite, IdempotentWrite {
                 .boxed()
                 .toList();
         return new Remainder(
-                missingIndexes.isEmpty() ? null : source.evaluateRetry(earlier),
+                missingIndexes.isEmpty() ? null : repeatEvaluation(earlier),
                 missingIndexes,
                 storedRowCount,
                 missingIndexes.size() == rowCounts.size());

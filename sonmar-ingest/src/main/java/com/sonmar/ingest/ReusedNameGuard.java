@@ -1,13 +1,18 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.CutResolver;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.WriteLocks;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a transaction's write if another session has given the name of its table, or of a column for which it has a value, to another one.
@@ -19,17 +24,36 @@ final class ReusedNameGuard {
     /** The targets of writes with a key that were planned with names which were already reused, as a retry is. */
     private final Set<Long> retriedTableIds = new HashSet<>();
 
-    private final Set<Long> idempotentTableIds = new HashSet<>();
+    private final Map<Long, KeyedTarget> keyedTargetsByTableId = new HashMap<>();
     private final Set<Long> startedTableIds = new HashSet<>();
+
+    /** The tables whose write was refused for a replaced column. */
+    private final Set<Long> swappedTableIds = new HashSet<>();
+
     private boolean isStream;
+
+    /** @param hasUniqueKeys whether all its keys are {@linkplain UniqueKeys unique}, so that a retry can follow a replacement */
+    private record KeyedTarget(CutResolver cuts, TableDefinition table, boolean hasUniqueKeys) {
+        boolean isReplaced() {
+            Catalog catalog = cuts.getCatalog();
+            // A table's ID is the catalog version that created it.
+            boolean isDropped = table.id() <= catalog.getVersion()
+                    && catalog.findTable(table.id()).isEmpty();
+            return isDropped ? catalog.hasRelation(table.name()) : catalog.isNameReused(table);
+        }
+    }
 
     void exemptTables(Set<Long> tableIds) {
         exemptTableIds.addAll(tableIds);
     }
 
     /** Call it before a write with an idempotency key is evaluated. */
-    void recordIdempotentWrite(Catalog catalog, TableDefinition table) {
-        idempotentTableIds.add(table.id());
+    void recordIdempotentWrite(CutResolver cuts, TableDefinition table, String clientKey) {
+        keyedTargetsByTableId.merge(
+                table.id(),
+                new KeyedTarget(cuts, table, UniqueKeys.isUnique(clientKey)),
+                (first, second) -> first.hasUniqueKeys() ? second : first);
+        Catalog catalog = cuts.getCatalog();
         if (catalog.isNameReused(table) || !catalog.listReplacedColumns(table).isEmpty()) {
             retriedTableIds.add(table.id());
         }
@@ -52,19 +76,19 @@ final class ReusedNameGuard {
      */
     void checkNames(Catalog catalog, List<Part> parts, boolean readsRows, WriteLocks locks, WriteOutcome outcome) {
         TableDefinition table = parts.getFirst().table();
-        if (exemptTableIds.contains(table.id()) || (outcome.isRetry() && retriedTableIds.contains(table.id()))) {
+        if (exemptTableIds.contains(table.id())
+                || (outcome.isRetry()
+                        && retriedTableIds.contains(table.id())
+                        && !locks.isReplacedUnderLock(table, catalog))) {
             return;
         }
-        // A retry would store all rows again in the other table, so a started write completes, or fails permanently.
-        boolean isStarted = startedTableIds.contains(table.id());
-        if (!isStream && catalog.isNameReused(table) && (!isStarted || locks.isReplacedUnderLock(table, catalog))) {
-            throw isStarted && idempotentTableIds.contains(table.id())
-                    ? outcome.createReplacedTableError(table.name())
-                    : SqlState.SERIALIZATION_FAILURE.toException(
-                            "relation \"%s\" was renamed and replaced before the write was applied", table.name());
+        if (!isStream && catalog.isNameReused(table)) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was renamed and replaced before the write was applied", table.name());
         }
         for (Column column : catalog.listReplacedColumns(table)) {
-            if ((readsRows || Part.hasValue(parts, column)) && (!isStream || hasSameBucketKey(catalog, table))) {
+            if (readsRows || Part.hasValue(parts, column)) {
+                swappedTableIds.add(table.id());
                 throw SqlState.SERIALIZATION_FAILURE.toException(
                         "column \"%s\" of relation \"%s\" was replaced before the write was applied",
                         column.name(), table.name());
@@ -72,9 +96,30 @@ final class ReusedNameGuard {
         }
     }
 
-    /** A stream decodes a refused batch again, which must route each row to the same shard. */
-    private static boolean hasSameBucketKey(Catalog catalog, TableDefinition table) {
-        List<Column> columns = WriteContext.getCurrentDefinition(catalog, table).columns();
-        return table.bucketKey().stream().map(table.columns()::get).allMatch(columns::contains);
+    /**
+     * Returns a table for which a partly stored transaction must not be retried, or null. The retry would store the table's parts again
+     * in its replacement, or fill its former column.
+     */
+    @Nullable
+    TableDefinition findUnrepeatableTable() {
+        for (KeyedTarget target : keyedTargetsByTableId.values()) {
+            long tableId = target.table().id();
+            if (!target.hasUniqueKeys()
+                    && !exemptTableIds.contains(tableId)
+                    && (swappedTableIds.contains(tableId)
+                            || (startedTableIds.contains(tableId) && target.isReplaced()))) {
+                return target.table();
+            }
+        }
+        return null;
+    }
+
+    /** Asks for a retry if the table of a unique key was dropped and replaced. */
+    SonmarException translateDrop(SonmarException error) {
+        return error.getState() == SqlState.UNDEFINED_TABLE
+                        && keyedTargetsByTableId.values().stream()
+                                .anyMatch(target -> target.hasUniqueKeys() && target.isReplaced())
+                ? new SonmarException(SqlState.SERIALIZATION_FAILURE, String.valueOf(error.getMessage()), error)
+                : error;
     }
 }

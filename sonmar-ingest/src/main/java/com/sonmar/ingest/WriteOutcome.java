@@ -2,6 +2,7 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ public final class WriteOutcome {
 
     /** Returns the error for a failure after a part of the request may have been written. */
     public static SonmarException toUnknownOutcome(SonmarException error) {
-        return error.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        return error.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN || error.getState() == SqlState.OBJECT_IN_USE
                 ? error
                 : new SonmarException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -77,10 +78,10 @@ public final class WriteOutcome {
         return permanentError;
     }
 
-    /** Returns the error for a partly stored write with a key, whose table was copied and replaced. */
+    /** Returns the error for a partly stored write with a key, whose table or column was replaced. */
     SonmarException createReplacedTableError(String tableName) {
         permanentError = SqlState.OBJECT_IN_USE.toException(
-                "relation \"%s\" was read and replaced after a part of the write may have been stored; a retry would store that part again, so load only the missing rows",
+                "relation \"%s\" or one of its columns was replaced after a part of the write may have been stored; a retry would store that part again or fill the former column, so load only the missing rows",
                 tableName);
         return permanentError;
     }
@@ -88,7 +89,12 @@ public final class WriteOutcome {
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);
-        return possiblyWritten && !error.equals(permanentError) ? toUnknownOutcome(error) : error;
+        if (!possiblyWritten || error.equals(permanentError)) {
+            return nameGuard.translateDrop(error);
+        }
+        return nameGuard.findUnrepeatableTable() instanceof TableDefinition table
+                ? createReplacedTableError(table.name())
+                : toUnknownOutcome(error);
     }
 
     /** An earlier attempt with a key may have written. Invalid data (class 2x) and a refusal (0A000) would fail every retry alike. */

@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.union.Cut;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -44,6 +45,9 @@ public interface WriteTransaction extends AutoCloseable {
      * @param losesRows whether the transaction's DDL removes rows or values from the table with an ID
      */
     Set<Integer> skipAppliedWrites(LongPredicate losesRows);
+
+    /** Returns the row count that an earlier attempt has recorded for a write that {@link #skipAppliedWrites} has returned. */
+    Optional<Long> findOriginalRowCount(int savepoint);
 
     /** Commits the writes since the last stage, and returns their row counts. Further writes may follow, and read their rows. */
     List<Long> commitStage(boolean hasReportedCounts);

@@ -113,8 +113,8 @@ record BatchAppender(TaskId task, TaskServices services) {
     }
 
     /**
-     * Appends the rows of {@code batch}. If a missing one has a value for a column that was copied and dropped since, its valid
-     * {@code records} are decoded again, like those that arrive after the drop.
+     * Appends the rows of {@code batch}. If a missing one has a value for a column that was replaced, or copied and dropped, its valid
+     * {@code records} are decoded again, like those that arrive after that change.
      */
     private void repeatRows(
             DecodedBatch batch,
@@ -132,14 +132,9 @@ record BatchAppender(TaskId task, TaskServices services) {
                         Sets.union(skippedShards, services.writer().findShardsWithBatch(table, identity)))) {
             return;
         }
-        var validRecords = records.stream()
-                .filter(record -> batch.rejectedCount() == 0
-                        || DecodedBatch.decodeRecords(List.of(record), batch.layout(), options)
-                                        .rejectedCount()
-                                == 0)
-                .toList();
-        BatchLayout layout = BatchLayout.create(services.readFreshCatalog(), task.source());
-        DecodedBatch current = DecodedBatch.decodeRecords(validRecords, layout, options);
+        BatchLayout layout =
+                BatchLayout.create(services.readFreshCatalog(), task.source()).withBucketKeyOf(table);
+        DecodedBatch current = batch.decodeAgain(records, layout, options);
         appendRows(
                 layout.errorTable(),
                 current.errorRows(),

@@ -3,12 +3,15 @@ package com.sonmar.kafka;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.collect.Lists;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.RecordDecoder;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.ingest.format.JsonDocumentReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
@@ -39,6 +42,49 @@ record DecodedBatch(
         LongPredicate acceptsBytes = bytes -> byteCount.addAndGet(bytes) <= MAX_DECODED_BYTES || records.size() == 1;
         DecodedBatch batch = decodeSlices(records, layout, options, acceptsBytes);
         return acceptsBytes.test(0) ? batch : null;
+    }
+
+    /** Decodes the valid ones of this batch's {@code records} for {@code newLayout}, a result of {@link BatchLayout#withBucketKeyOf}. */
+    DecodedBatch decodeAgain(
+            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout newLayout, SourceOptions options) {
+        var validRecords = selectValidRecords(records, options);
+        DecodedBatch current = decodeRecords(validRecords, newLayout, options);
+        // A replaced primary key column is NULL, so no such row is valid.
+        if (layout.table().isKeyed() || current.rows.isEmpty() || !hasReplacedBucketKey(newLayout)) {
+            return current;
+        }
+        // A replaced column of the bucket key keeps its values, which select the shards.
+        Batch earlierRows = decodeRecords(current.selectValidRecords(validRecords, options), layout, options)
+                .concatenateRows();
+        List<Vector> vectors = new ArrayList<>(current.concatenateRows().columns());
+        List<Integer> bucketKey = layout.table().bucketKey();
+        for (int index = 0; index < bucketKey.size(); index++) {
+            vectors.set(newLayout.table().bucketKey().get(index), earlierRows.getColumn(bucketKey.get(index)));
+        }
+        return new DecodedBatch(
+                newLayout,
+                List.of(new InputRows(new Batch(vectors, earlierRows.rowCount()), null)),
+                current.errorRows,
+                current.rejectedCount,
+                current.columns);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> selectValidRecords(
+            List<ConsumerRecord<byte[], byte[]>> records, SourceOptions options) {
+        return records.stream()
+                .filter(record ->
+                        rejectedCount == 0 || decodeRecords(List.of(record), layout, options).rejectedCount == 0)
+                .toList();
+    }
+
+    private boolean hasReplacedBucketKey(BatchLayout newLayout) {
+        return layout.table().bucketKey().stream()
+                .map(layout.table().columns()::get)
+                .anyMatch(layout.table().listReplacedColumns(newLayout.table())::contains);
+    }
+
+    private Batch concatenateRows() {
+        return Batch.concatenate(layout.table().getColumnTypes(), Lists.transform(rows, InputRows::rows));
     }
 
     static List<List<ConsumerRecord<byte[], byte[]>>> splitRecords(List<ConsumerRecord<byte[], byte[]>> records) {

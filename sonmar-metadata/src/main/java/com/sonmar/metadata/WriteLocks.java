@@ -44,13 +44,16 @@ public record WriteLocks(CatalogStore store) {
     }
 
     /**
-     * Returns whether the name of {@code table}, which is reused in {@code catalog}, was taken under a lock, and thus by a transaction that had read
+     * Returns whether a name of {@code table} or of its columns, which is reused in {@code catalog}, was taken under a lock, and thus by a transaction that had read
      * the table. A change whose version has expired counts too.
      */
     public boolean isReplacedUnderLock(TableDefinition table, Catalog catalog) {
         try {
             Catalog earlier = catalog;
-            for (long version = catalog.getVersion() - 1; earlier.isNameReused(table); version--) {
+            for (long version = catalog.getVersion() - 1;
+                    earlier.isNameReused(table)
+                            || !earlier.listReplacedColumns(table).isEmpty();
+                    version--) {
                 earlier = store.getVersion(version);
             }
             return earlier.isWriteLocked(table.id());

@@ -24,6 +24,9 @@ final class BatchSender {
     /** With SQLSTATE class 53 the cluster lacks a resource, and has written nothing. */
     private static final String OVERLOAD_ERROR_PREFIX = "{\"error\":{\"code\":\"53";
 
+    /** Gateways recognize such a key also after the table was replaced. */
+    private static final String UNIQUE_KEY_PREFIX = "sonmar-unique:";
+
     private final HttpClient client;
     private final List<HttpRequest.Builder> requestTemplates = new ArrayList<>();
     private final Duration deliveryTimeout;
@@ -50,7 +53,7 @@ final class BatchSender {
 
     /** Returns once {@code body} is acknowledged, or throws a {@link DeliveryException}. */
     void sendBatch(byte[] body) throws InterruptedException {
-        postBody(body, UUID.randomUUID().toString(), System.nanoTime());
+        postBody(body, UNIQUE_KEY_PREFIX + UUID.randomUUID(), System.nanoTime());
     }
 
     private void postBody(byte[] body, String key, long startNanos) throws InterruptedException {

@@ -8,6 +8,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.FirstAttempt;
 import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.ingest.UniqueKeys;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
@@ -57,13 +58,16 @@ record EventsEndpoint(SessionServices services) {
         }
     }
 
-    /** The names in a retry denote the columns that they denoted in the first attempt of {@code key}. */
+    /** The names in a retry denote the columns that they denoted in the first attempt of {@code key}. A unique key follows a column swap instead. */
     private TableDefinition findWritableTable(User user, Catalog catalog, String name, @Nullable String key) {
         TableDefinition table = catalog.getTable(name).definition();
         services.getPermissions(user).checkPrivilege(table, Privilege.WRITE);
         return FirstAttempt.findAttempt(services, catalog, table, key)
                 .filter(FirstAttempt::hasChangedColumnNames)
                 .map(FirstAttempt::target)
+                .filter(first -> key == null
+                        || !UniqueKeys.isUnique(key)
+                        || catalog.listReplacedColumns(first).isEmpty())
                 .orElse(table);
     }
 

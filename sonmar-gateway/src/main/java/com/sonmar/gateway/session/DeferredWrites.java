@@ -64,10 +64,16 @@ final class DeferredWrites {
         List<Long> rowCounts = new ArrayList<>(transaction.commitStage(reportedCount > 0));
         int startIndex = rowCounts.size();
         try {
-            for (Write write : writes) {
+            for (int index = 0; index < writes.size(); index++) {
+                Write write = writes.get(index);
                 WriteCommand command = write.command().replayCommand();
                 if (skippedSavepoints.contains(write.savepoint())) {
-                    transaction.addSkipped(command, write.options(), write.provisionalRowCount());
+                    long rowCount = startIndex + index < reportedCount
+                            ? write.provisionalRowCount()
+                            : transaction
+                                    .findOriginalRowCount(write.savepoint())
+                                    .orElse(write.provisionalRowCount());
+                    transaction.addSkipped(command, write.options(), rowCount);
                     continue;
                 }
                 if (readsBufferedRows(transaction, command, write.options())) {

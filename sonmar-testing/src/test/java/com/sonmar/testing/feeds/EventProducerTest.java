@@ -1,6 +1,7 @@
 package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -112,6 +113,27 @@ class EventProducerTest {
                     .returns(Outcome.UNKNOWN, DeliveryException::getOutcome);
         }
         assertThat(cluster.queryRows("TABLE written")).containsExactly(List.of("1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            rotated | ALTER TABLE %s RENAME TO %1$s_old; CREATE TABLE %1$s (id bigint) | TABLE %s UNION ALL TABLE %1$s_old
+            rebuilt | BEGIN; CREATE TABLE %s_new AS TABLE %1$s; DROP TABLE %1$s; ALTER TABLE %1$s_new RENAME TO %1$s; COMMIT | TABLE %s
+            """)
+    void aBatchThatIsRetriedAfterItsTableWasReplacedIsStoredOnce(String table, String replacement, String query)
+            throws Exception {
+        cluster.execute("CREATE TABLE " + table + " (id bigint)");
+        List<URI> gateways = startProxy(request -> request == 1, (request, body) -> {
+            if (request == 2) {
+                assertThatCode(() -> cluster.execute(replacement.formatted(table)))
+                        .doesNotThrowAnyException();
+            }
+            return body;
+        });
+        try (EventProducer producer = new EventProducer(gateways, table, new ProducerOptions())) {
+            producer.sendEvent("{\"id\": 1}");
+        }
+        assertThat(cluster.queryRows(query.formatted(table))).containsExactly(List.of("1"));
     }
 
     @Test

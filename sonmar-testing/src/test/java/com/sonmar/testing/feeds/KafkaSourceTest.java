@@ -78,6 +78,39 @@ class KafkaSourceTest extends KafkaFixture {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            renamed_key | RENAME id TO old_id, RENAME amount TO old_amount, ADD amount int | 1 null 10; 2 null 20 | 1 22003; 2 22P02
+            swapped_key | RENAME id TO old_id, ADD id int | 1 10 1; 2 20 2 | 1 22003; 2 22P02
+            """)
+    void pendingBatchFollowsASwapThatRenamesItsBucketKey(
+            String name, String changes, String expectedRows, String expectedErrors) throws Exception {
+        createTableAndTopic(name, "id bigint");
+        cluster.execute(
+                "DROP TABLE " + name, "CREATE TABLE " + name + " (id bigint, amount bigint) WITH (bucket_key = 'id')");
+        createSource(name, ", paused = true");
+        broker.sendValues(
+                name,
+                0,
+                "{\"id\": 1, \"amount\": 10}",
+                "{\"id\": 3000000000, \"amount\": 3000000000}",
+                "invalid",
+                "{\"id\": 2, \"amount\": 20}");
+        String address = queryText("SHOW sonmar.metadata_address");
+        Map<String, Object> layout = StoredSources.readLayout(address, name, false);
+        for (String change : changes.split(", ", -1)) {
+            cluster.execute("ALTER TABLE " + name + " " + change);
+        }
+        for (int attempt = 0; attempt < 2; attempt++) {
+            StoredSources.writePendingBatch(address, name, 4, layout);
+            cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+
+            assertThat(queryText("SELECT * FROM " + name + " ORDER BY 1")).isEqualTo(expectedRows);
+            assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
+                    .isEqualTo(expectedErrors);
+        }
+    }
+
     @Test
     void abortedTransactionsAreSkippedAndNewPartitionsAreRead() throws Exception {
         createTableAndTopic("ledger", "id bigint");

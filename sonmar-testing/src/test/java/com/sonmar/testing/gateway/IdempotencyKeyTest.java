@@ -67,6 +67,29 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void interruptedUploadWithAUniqueKeyCompletesInTheReplacement() throws Exception {
+        client.execute(
+                "CREATE TABLE rotated (id int); CREATE TABLE kept_marker (id int); CREATE TABLE dropped_marker (id int)");
+        // The commit registers the key, and fails before the last write.
+        client.execute("BEGIN; INSERT INTO kept_marker VALUES (1); INSERT INTO dropped_marker VALUES (1);"
+                + "SET sonmar.idempotency_key = 'sonmar-unique:rotated'; INSERT INTO rotated VALUES (1)");
+        cluster.execute("DROP TABLE dropped_marker");
+        client.assertFails("40003", "COMMIT");
+        client.execute("ALTER TABLE rotated RENAME TO rotated_old; CREATE TABLE rotated (id int)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var reply = cluster.sendPost(
+                    TestCluster.FIRST_GATEWAY,
+                    "/v1/tables/rotated/events",
+                    "{\"id\": 1}",
+                    "Idempotency-Key",
+                    "sonmar-unique:rotated");
+            assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
+            assertThat(client.queryValue("TABLE rotated")).isEqualTo("1");
+            assertThat(client.queryRows("TABLE rotated_old")).isEmpty();
+        }
+    }
+
+    @Test
     void retriedMoveDeletesNoRowThatItsCopyLacks() throws SQLException {
         client.execute(
                 "CREATE TABLE outbox (id int PRIMARY KEY); CREATE TABLE sent (id int); INSERT INTO outbox VALUES (1)");

@@ -107,6 +107,18 @@ class AlteredRetryTest extends TwoSessionFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "a retry keeps its first attempt's columns", withExceptions = AssertionError.class)
+    void retryAfterASwapAndItsBackfillFillsTheNewColumn() throws SQLException {
+        String write = SET_KEY + "INSERT INTO target (id, n) VALUES (1, 10)";
+        interruptBeforeAppend(write);
+        second.execute("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint; UPDATE target SET n = m");
+
+        first.execute(write);
+
+        assertRows("(SELECT id, n FROM target) swapped", "1:10");
+    }
+
+    @Test
     void retryKeepsTheMeaningThatItsTransactionsDdlGaveItsNames() throws SQLException {
         String write = SET_KEY + "INSERT INTO target (id, n) VALUES (1, 10)";
         interruptBeforeAppend("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint;" + write);

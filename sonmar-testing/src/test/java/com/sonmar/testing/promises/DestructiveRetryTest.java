@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.testing.SqlClient;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,10 +166,34 @@ class DestructiveRetryTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "no record has the first attempt's count", withExceptions = AssertionError.class)
     void skippedStatementReportsItsOriginalRowCount() throws SQLException {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(client.execute("DELETE FROM target;" + COPY)).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "INSERT INTO report VALUES (1, 1); INSERT INTO report SELECT 2, n FROM report WHERE id = 1;"
+            })
+    void skippedStatementsReportTheirOriginalRowCounts(String prefix) throws SQLException {
+        client.execute("INSERT INTO target VALUES (2, 20), (3, 30), (4, 40)");
+        String reload = prefix + "DELETE FROM target WHERE id < 4; UPDATE target SET n = 0 WHERE n > 0;" + SET_KEY
+                + "INSERT INTO target VALUES (1, 1), (5, 5), (6, 6); DELETE FROM target WHERE n = 0";
+        for (SqlClient session : List.of(client, first, client)) {
+            assertThat(listRowCounts(session, reload)).endsWith(2, 1, 0, 3, 1);
+            assertRows("target", "1:1 5:5 6:6");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the count is sent before the key arrives", withExceptions = AssertionError.class)
+    void skippedStatementOfABlockReportsItsOriginalRowCount() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("BEGIN");
+            int rowCount = client.execute("DELETE FROM target");
+            client.execute(COPY + "COMMIT");
+            assertThat(rowCount).isZero();
         }
     }
 
@@ -265,6 +291,16 @@ class DestructiveRetryTest extends TwoSessionFixture {
             second.execute("INSERT INTO source VALUES (2, 20)");
         }
         assertRows("report", "1:1");
+    }
+
+    private static List<Integer> listRowCounts(SqlClient session, String message) throws SQLException {
+        List<Integer> rowCounts = new ArrayList<>();
+        try (Statement statement = session.connection().createStatement()) {
+            for (statement.execute(message); statement.getUpdateCount() >= 0; statement.getMoreResults()) {
+                rowCounts.add(statement.getUpdateCount());
+            }
+        }
+        return rowCounts;
     }
 
     private void assertRefusedWithoutChange(String message) throws SQLException {

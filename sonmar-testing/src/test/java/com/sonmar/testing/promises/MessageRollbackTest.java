@@ -98,13 +98,41 @@ class MessageRollbackTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the DELETE's first cut precedes the second TRUNCATE", withExceptions = SQLException.class)
     void retriedPipelineRepeatsTheDeleteAfterItsReload() throws SQLException {
         for (int attempt = 0; attempt < 2; attempt++) {
             first.execute("TRUNCATE target;" + SET_KEY + "INSERT INTO target VALUES (1, 1), (7, 7);"
                     + "SET sonmar.idempotency_key = 'second'; DELETE FROM target WHERE id IN (SELECT id FROM source)");
             assertRows("target", "7:7");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SET_KEY, SET_KEY + "SELECT 1;", ""})
+    void retriedReloadRepeatsAnUpdateWithASourceOnce(String prefix) throws SQLException {
+        String update = "SET sonmar.idempotency_key = 'second';"
+                + "UPDATE target SET n = target.n + source.n FROM source WHERE source.id = target.id";
+        String reload = "TRUNCATE target;" + prefix + "INSERT INTO target VALUES (1, 1), (7, 7);";
+        for (int attempt = 0; attempt < 4; attempt++) {
+            if (attempt % 2 == 0) {
+                first.execute(reload + update);
+            } else {
+                first.execute(reload);
+                first.execute(update);
+            }
+            first.execute(update);
+            second.execute(update);
+            assertRows("target", "1:11 7:7");
+        }
+    }
+
+    @Test
+    void retriedPipelineKeepsItsReloadIfTheSourceOfItsDeleteHasChanged() throws SQLException {
+        String pipeline = "TRUNCATE target;" + SET_KEY + "INSERT INTO target VALUES (1, 1), (7, 7);"
+                + "SET sonmar.idempotency_key = 'second'; DELETE FROM target WHERE id IN (SELECT id FROM source)";
+        first.execute(pipeline);
+        second.execute("INSERT INTO source VALUES (7, 70)");
+        first.assertFails("0A000", pipeline);
+        assertRows("target", "1:1 7:7");
     }
 
     @Test
