@@ -35,6 +35,8 @@ import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.kafka.SourceRunner;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.log.restore.LoggedRegisterStore;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.RegisterStore;
@@ -105,7 +107,11 @@ public final class GatewayNode implements RoleService {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
-                new CopiedTableGuard(metadata.getCatalogStore(), coordinator.getCutResolver(), log, archive),
+                new CopiedTableGuard(
+                        metadata.getCatalogStore(),
+                        coordinator.getCutResolver(),
+                        new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
+                        archive),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,

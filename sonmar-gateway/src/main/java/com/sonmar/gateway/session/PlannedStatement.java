@@ -146,7 +146,11 @@ final class PlannedStatement implements SessionStatement {
 
     private StatementResult executeWrite(List<Value> parameters) {
         session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
-        BoundStatement bound = planWrite(session.getCuts().getSharedCut());
+        if (!canJoinWriteGroup()) {
+            session.getCuts().releaseCutBeforeWrite();
+        }
+        PinnedCut planningCut = session.getCuts().getPlanningCut();
+        BoundStatement bound = planWrite(planningCut);
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
         return new StatementResult.Completion(
@@ -162,7 +166,11 @@ final class PlannedStatement implements SessionStatement {
                         new Procedures(session).callProcedure(call, values);
                         yield "CALL";
                     }
-                    default -> new WriteStatements(session).addWrite(statement, bound, values);
+                    default -> {
+                        String tag = new WriteStatements(session).addWrite(statement, bound, values);
+                        new WriteNameCheck(session, this).checkSources(bound, planningCut.getCatalog());
+                        yield tag;
+                    }
                 });
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.metadata.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ final class SessionCuts {
 
     /** Returns a fresh cut that the caller closes. */
     PinnedCut takeFreshCut() {
+        releaseCutBeforeWrite();
         PinnedCut cut = getSharedQueryCut();
         sharedCut = null;
         isSharedCutBeforeWrite = false;
@@ -71,9 +73,6 @@ final class SessionCuts {
     /** Like {@link #getTransactionCut}, for a statement that shows the client no rows. */
     PinnedCut getTransactionCutForWrite() {
         if (transactionCut == null) {
-            if (isSharedCutBeforeWrite) {
-                releaseSharedCut();
-            }
             transactionCut = takeFreshCut();
         }
         return transactionCut;
@@ -91,9 +90,28 @@ final class SessionCuts {
         return resolver.formatToken(cut.getCut());
     }
 
-    /** Records a write that resolves its own cut. The transaction's cut must not precede that one, as the shared cut does. */
+    /** Records a write that resolves its own cut. A later read must not precede that one, as the shared cut does. */
     void recordWriteAtOwnCut() {
         isSharedCutBeforeWrite = true;
+    }
+
+    void releaseCutBeforeWrite() {
+        if (isSharedCutBeforeWrite) {
+            releaseSharedCut();
+        }
+    }
+
+    /** Returns whether the gateway knows of DDL that {@code catalog} lacks. It costs no round. */
+    boolean isOutdated(Catalog catalog) {
+        return resolver.getCatalog().getContentVersion() > catalog.getContentVersion();
+    }
+
+    /** Returns the cut that plans a buffered write. The writes of a batch share it until DDL is known to follow it. */
+    PinnedCut getPlanningCut() {
+        if (sharedCut != null && isOutdated(sharedCut.getCatalog())) {
+            releaseCutBeforeWrite();
+        }
+        return getSharedCut();
     }
 
     void releaseSharedCut() {

@@ -61,6 +61,7 @@ final class Transaction {
     private final Map<Long, HashCode> deleteDigestsByTableId = new HashMap<>();
 
     private @Nullable WriteTransaction writes;
+    private @Nullable Cut lastWriteCut;
     private long provisionalRowCount;
     private long savepointCount;
 
@@ -157,6 +158,12 @@ final class Transaction {
 
     boolean hasWrites(long tableId) {
         return writes != null && writes.hasWrites(tableId);
+    }
+
+    /** Returns the fresh cut at which the last write has read tables, or null if it has taken none for that. */
+    @Nullable
+    Cut findLastWriteCut() {
+        return lastWriteCut;
     }
 
     PendingSchemaChanges getSchemaChanges() {
@@ -316,6 +323,14 @@ final class Transaction {
         retryGuard.checkSources(writes, command);
         reads.recordWrite(writes, command);
         removals.recordWrite(command);
+        lastWriteCut = transactionCut == null
+                        && !command.listUsedColumns().isEmpty()
+                        && writes.findRetriedRowCount().isEmpty()
+                ? writes.getLastReadCut()
+                : null;
+        if (lastWriteCut != null) {
+            cuts.recordWriteAtOwnCut();
+        }
         retryGuard.recordWrite(writes, command, tagPrefixes.size());
         commitOrder.checkRowsCopied(writes, command, rowCount);
         if (options.idempotencyKey() != null) {

@@ -2,12 +2,15 @@ package com.sonmar.testing.promises;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.gateway.WireClient;
+import com.sonmar.union.Cut;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +147,36 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         second.execute(script);
         assertThat(finishMessage()).isEmpty();
         assertRows("target", "1:10");
+    }
+
+    @Test
+    void queryReadsNoOlderCutThanTheWriteBeforeIt() throws Exception {
+        second.execute("CREATE TABLE first_copy (t timestamptz); INSERT INTO source VALUES (1, 10)");
+        try (SqlClient client = database.openSimpleQueryClient()) {
+            client.execute("BEGIN; INSERT INTO first_copy SELECT now() FROM source; SELECT now(); COMMIT");
+            String token = client.queryValue("SHOW sonmar.last_cut");
+            assertThat(first.queryValue("SELECT (extract(epoch FROM t) * 1000000)::bigint FROM first_copy"))
+                    .asLong()
+                    .isLessThanOrEqualTo(Cut.parseToken(token).timestampMicros());
+        }
+    }
+
+    /** The name source has the key 7 at every instant. */
+    @Test
+    void writeDoesNotReadTheLaterRowsOfASwappedOutTable() throws Exception {
+        second.execute("CREATE TABLE second_copy AS SELECT 7 AS id; INSERT INTO source VALUES (7, 70)");
+        loader.sendBytes(WireClient.createMessage('Q', """
+                BEGIN;
+                INSERT INTO target SELECT 1, count(*) FROM generate_series(1, 2000) a, generate_series(1, 3000) b WHERE md5((a + b)::text) = '';
+                INSERT INTO target SELECT id, 0 FROM source;
+                COMMIT"""));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !second.queryRows("SELECT 1 FROM pg_stat_activity WHERE query LIKE '%md' || '5(%'")
+                        .isEmpty());
+        second.execute(
+                "BEGIN; ALTER TABLE source RENAME TO first_copy; ALTER TABLE second_copy RENAME TO source; COMMIT");
+        second.execute("DELETE FROM first_copy");
+        assertRows("target", loader.readErrorFields().contains("C40001") ? "" : "1:0 7:0");
     }
 
     private void startMessage(String sql) throws IOException {
