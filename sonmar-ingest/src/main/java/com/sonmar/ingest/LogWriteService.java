@@ -13,6 +13,7 @@ import com.sonmar.log.AppendResult;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.union.Cut;
 import java.util.HashSet;
@@ -107,6 +108,12 @@ public final class LogWriteService implements WriteService {
         WriteMemoryPool.Reservation reservation = memory.createReservation(admission.createPermit());
         reservation.reserve(Math.min(byteCount, maxStreamBytes));
         return reservation::close;
+    }
+
+    /** Returns the shard of the first of {@code rows}. {@code table} must have a bucket key. */
+    public int getShardOfFirstRow(TableDefinition table, InputRows rows) {
+        return BucketRouter.getShard(
+                BucketRouter.getBuckets(table, rows.rows())[0], context.log().getShardCount());
     }
 
     /** Returns the shards that have applied a stream's {@code batch}. Every shard must have a barrier. */

@@ -125,16 +125,29 @@ record BatchAppender(TaskId task, TaskServices services) {
             Set<Integer> skippedShards) {
         TableDefinition table = batch.layout().table();
         IdempotentPart identity = IdempotentPart.ofStream(streamName, sequence);
-        if (tryAppendRows(batch, identity, skippedShards)
-                || tryAppendRows(
-                        batch,
-                        identity,
-                        Sets.union(skippedShards, services.writer().findShardsWithBatch(table, identity)))) {
+        if (tryAppendRows(batch, identity, skippedShards)) {
+            return;
+        }
+        Set<Integer> completeShards =
+                Sets.union(skippedShards, services.writer().findShardsWithBatch(table, identity));
+        if (tryAppendRows(batch, identity, completeShards)) {
             return;
         }
         BatchLayout layout =
                 BatchLayout.create(services.readFreshCatalog(), task.source()).withBucketKeyOf(table);
         DecodedBatch current = batch.decodeAgain(records, layout, options);
+        if (current.rejectedCount() > 0
+                && !completeShards.isEmpty()
+                && !table.bucketKey().isEmpty()) {
+            // A record that is loaded must not be rejected too.
+            var missingRecords = records.stream()
+                    .filter(record ->
+                            DecodedBatch.decodeRecords(List.of(record), batch.layout(), options).rows().stream()
+                                    .noneMatch(rows -> completeShards.contains(
+                                            services.writer().getShardOfFirstRow(table, rows))))
+                    .toList();
+            current = batch.decodeAgain(missingRecords, layout, options);
+        }
         appendRows(
                 layout.errorTable(),
                 current.errorRows(),

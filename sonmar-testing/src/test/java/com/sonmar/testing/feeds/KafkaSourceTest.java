@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -109,6 +110,33 @@ class KafkaSourceTest extends KafkaFixture {
             assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
                     .isEqualTo(expectedErrors);
         }
+    }
+
+    @Test
+    void columnSwapRejectsNoLoadedRecordOfAPendingBatch() throws Exception {
+        createTableAndTopic("narrowed", "id bigint PRIMARY KEY, amount bigint");
+        createSource("narrowed", ", paused = true");
+        int recordCount = 50;
+        broker.sendValues(
+                "narrowed",
+                0,
+                IntStream.range(0, recordCount)
+                        .mapToObj("{\"id\": %d, \"amount\": 70000}"::formatted)
+                        .toArray(String[]::new));
+        String address = queryText("SHOW sonmar.metadata_address");
+        Map<String, Object> layout = StoredSources.readLayout(address, "narrowed", false);
+        // Only the shard of the first record gets the batch's sequence.
+        StoredSources.writePendingBatch(address, "narrowed", 1, layout);
+        cluster.execute(
+                "ALTER KAFKA SOURCE narrowed SET (paused = true)",
+                "ALTER TABLE narrowed RENAME amount TO old_amount",
+                "ALTER TABLE narrowed ADD amount smallint");
+        StoredSources.writePendingBatch(address, "narrowed", recordCount, layout);
+        cluster.execute("ALTER KAFKA SOURCE narrowed SET (paused = true)");
+
+        assertThat(queryText("SELECT id FROM narrowed")).isEqualTo("0");
+        assertThat(queryText("SELECT min(kafka_offset) > 0 FROM narrowed_errors"))
+                .isEqualTo("t");
     }
 
     @Test
