@@ -2,8 +2,10 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -45,6 +47,10 @@ final class PipelineRunner {
     private static final FragmentOutput COUNT_OUTPUT =
             new FragmentOutput.PartialAggregate(List.of(), List.of(AggregateExecutor.COUNT_ROWS), null);
     private static final int MIN_INLINE_OUTPUTS_PER_LIMIT = 8;
+    private static final int MIN_LONG_VALUE_BYTES = 256 << 10;
+
+    /** How many unreserved copies of one value exist at once while a query groups or joins by it. */
+    private static final long TRANSIENT_COPY_COUNT = 8;
 
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
@@ -362,11 +368,10 @@ final class PipelineRunner {
         if (pipeline.source() instanceof Source.Local local) {
             return runLocally(executor, local, pruned, isInSourceOrder(local, output));
         }
-        ((Source.Streamed) pipeline.source())
-                .producer()
-                .readRows(
-                        pruned.sourceColumns(),
-                        batch -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch))));
+        ((Source.Streamed) pipeline.source()).producer().readRows(pruned.sourceColumns(), batch -> {
+            reserveLongValueCopies(batch);
+            executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch)));
+        });
         return executor.finish(Runnable::run);
     }
 
@@ -389,13 +394,30 @@ final class PipelineRunner {
                 : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
     }
 
-    private static BatchStream runLocally(
+    /** Operators bound their memory by splitting and spilling batches, which does not help with one long value. */
+    private void reserveLongValueCopies(Batch batch) {
+        int maxLength = 0;
+        for (Vector column : batch.columns()) {
+            if (column instanceof BinaryVector values && values.data().length >= MIN_LONG_VALUE_BYTES) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    maxLength = Math.max(maxLength, values.getEnd(row) - values.getStart(row));
+                }
+            }
+        }
+        if (maxLength >= MIN_LONG_VALUE_BYTES) {
+            budget.reserveTransientBytes(TRANSIENT_COPY_COUNT * maxLength);
+        }
+    }
+
+    private BatchStream runLocally(
             FragmentExecutor executor, Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
         Consumer<Batch> sink = executor.createSink();
         long rowNumber = 0;
         try (BatchStream stream = source.rows().get()) {
             for (Batch batch = stream.readNext(); batch != null; batch = stream.readNext()) {
-                sink.accept(Batches.appendRowNumbers(batch, rowNumber).selectColumns(pruned.sourceColumns()));
+                Batch rows = Batches.appendRowNumbers(batch, rowNumber).selectColumns(pruned.sourceColumns());
+                reserveLongValueCopies(rows);
+                sink.accept(rows);
                 rowNumber += batch.rowCount();
                 if (isInSourceOrder && executor.isLimitReached()) {
                     break;

@@ -1,12 +1,9 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,19 +87,9 @@ class AggregateHeapTest {
         checkOutcomes(queryConcurrently(expression));
     }
 
-    /** The bug depends on timing, so a pass is allowed. */
     @Test
-    void survivesConcurrentSubqueriesOfLargeJsonValues() throws InterruptedException, ExecutionException, IOException {
-        List<String> outcomes = queryConcurrently("(SELECT count(*) FROM jsonb_array_elements(value))");
-
-        assertThat(outcomes).allMatch(outcome -> outcome.matches("20000|53200|08..."));
-        assumeFalse(
-                Files.readString(cluster.getProcesses()
-                                .getNode(TestCluster.FIRST_GATEWAY)
-                                .logFile())
-                        .contains("OutOfMemoryError"),
-                "expected failure: correlated subqueries on large values exhaust the heap");
-        checkOutcomes(outcomes);
+    void survivesConcurrentSubqueriesOfLargeJsonValues() throws InterruptedException, ExecutionException {
+        checkOutcomes(queryConcurrently("(SELECT count(*) FROM jsonb_array_elements(value))"));
     }
 
     private List<String> queryConcurrently(String expression) throws InterruptedException, ExecutionException {

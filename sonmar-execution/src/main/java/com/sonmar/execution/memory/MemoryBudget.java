@@ -25,6 +25,10 @@ public final class MemoryBudget implements AutoCloseable {
     private final LongConsumer spillListener;
     private MemoryPool.Share share;
     private long reservedBytes;
+
+    /** What {@link #reserveTransientBytes} has added to the pool's shared bytes. */
+    private long transientBytes;
+
     private @Nullable SpillFile spillFile;
     private boolean isClosed;
     private boolean hasQueryLimit = true;
@@ -99,6 +103,41 @@ public final class MemoryBudget implements AutoCloseable {
         }
     }
 
+    /**
+     * Makes room, until the query has run, for {@code sizeInBytes} of copies that operators neither reserve nor can spill. Without
+     * room the query becomes the exclusive one, for which they are not counted. So this can make a query wait, but not fail.
+     */
+    public void reserveTransientBytes(long sizeInBytes) {
+        if (parent != null) {
+            parent.reserveTransientBytes(sizeInBytes);
+            return;
+        }
+        synchronized (lock) {
+            long additionalBytes = sizeInBytes - transientBytes;
+            if (ticket == null
+                    || additionalBytes <= 0
+                    || share == MemoryPool.Share.EXCLUSIVE
+                    || pool.isSmall(sizeInBytes)) {
+                return;
+            }
+            checkOpen();
+            moveToShare(MemoryPool.Share.SHARED);
+            if (pool.isContended(share, additionalBytes)) {
+                becomeExclusive(ticket);
+            } else {
+                pool.addBytes(share, additionalBytes);
+                transientBytes = sizeInBytes;
+            }
+        }
+    }
+
+    void releaseTransientBytes() {
+        synchronized (lock) {
+            pool.addBytes(MemoryPool.Share.SHARED, -transientBytes);
+            transientBytes = 0;
+        }
+    }
+
     public Reservation createReservation() {
         return new Reservation();
     }
@@ -128,6 +167,7 @@ public final class MemoryBudget implements AutoCloseable {
     public void close() {
         synchronized (lock) {
             addBytes(-reservedBytes);
+            releaseTransientBytes();
             isClosed = true;
             if (spillFile != null) {
                 spillFile.close();
@@ -156,14 +196,19 @@ public final class MemoryBudget implements AutoCloseable {
         pool.addBytes(share, reservedBytes);
     }
 
+    private void becomeExclusive(LargeQueryQueue.Ticket queueTicket) {
+        queueTicket.requireExclusivePermit();
+        releaseTransientBytes();
+        moveToShare(MemoryPool.Share.EXCLUSIVE);
+    }
+
     private void reserveBytes(long additionalBytes) {
         if (hasQueryLimit) {
             pool.checkQueryLimit(reservedBytes + additionalBytes);
         }
         updateShare(additionalBytes);
         if (ticket != null && pool.isContended(share, additionalBytes)) {
-            ticket.requireExclusivePermit();
-            moveToShare(MemoryPool.Share.EXCLUSIVE);
+            becomeExclusive(ticket);
         }
         if ((ticket == null || share == MemoryPool.Share.EXCLUSIVE) && !pool.hasRoom(share, additionalBytes)) {
             throw pool.toExhaustion(reservedBytes + additionalBytes);

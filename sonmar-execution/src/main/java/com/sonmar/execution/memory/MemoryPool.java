@@ -106,7 +106,10 @@ public final class MemoryPool {
             Function<MemoryBudget, T> query, LargeQueryQueue.Ticket ticket, LongConsumer spillListener) {
         while (true) {
             try {
-                return new MemoryBudget(this, Share.SMALL, ticket, spillListener).closeOnFailure(query);
+                MemoryBudget budget = new MemoryBudget(this, Share.SMALL, ticket, spillListener);
+                T result = budget.closeOnFailure(query);
+                budget.releaseTransientBytes();
+                return result;
             } catch (SonmarException e) {
                 if (!ticket.acquireMissingPermits()) {
                     throw e;

@@ -47,6 +47,27 @@ class MemoryPoolTest {
     }
 
     @Test
+    void transientCopiesMakeAQueryWaitButNotFail() {
+        assertSecondQueryWaits(budget -> {
+            budget.reserveTransientBytes(2 * CAPACITY_BYTES);
+            reserveBytes(budget, 90_000);
+        });
+        assertThat(pool.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void transientCopiesCountUntilTheQueryHasRun() {
+        long reservedBytes = pool.runQuery(budget -> {
+            budget.reserveTransientBytes(30_000);
+            budget.createPhase().reserveTransientBytes(40_000);
+            budget.reserveTransientBytes(20_000);
+            return pool.getReservedBytes();
+        });
+        assertThat(reservedBytes).isEqualTo(40_000);
+        assertThat(pool.getReservedBytes()).isZero();
+    }
+
+    @Test
     void spillingQueriesTakeTurnsWithinTheSpillLimit() {
         assertSecondQueryWaits(budget -> {
             budget.spillBytes(new byte[50]);
