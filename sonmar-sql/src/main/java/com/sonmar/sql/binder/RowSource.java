@@ -275,8 +275,8 @@ final class RowSource {
                 subquery.relation(), bindings, arguments.subList(bindings.size(), arguments.size()), guard);
     }
 
-    /** Appends a volatile {@code operand} as a column, because a join condition evaluates it for each pair of rows. */
-    private Expression projectVolatileOperand(Expression operand) {
+    /** Appends a volatile {@code operand} as a column, because each operator that evaluates it would get another value. */
+    Expression projectVolatileOperand(Expression operand) {
         if (!FunctionResolver.isVolatile(operand)) {
             return operand;
         }

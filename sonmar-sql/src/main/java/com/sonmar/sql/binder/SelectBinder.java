@@ -4,6 +4,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
 import com.sonmar.sql.syntax.ExpressionNode;
@@ -15,11 +16,13 @@ import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds one SELECT, in SQL's order of evaluation: FROM, WHERE, GROUP BY, HAVING, the select list, DISTINCT. */
@@ -36,6 +39,9 @@ final class SelectBinder {
 
     /** The syntax of each output, or the star that it comes from. */
     private final List<ExpressionNode> outputNodes = new ArrayList<>();
+
+    /** As in PostgreSQL, a key with {@code random()} that repeats an output or one of these is that expression. */
+    private final List<Expression> boundKeys = new ArrayList<>();
 
     SelectBinder(Environment environment, Select select) {
         this.select = select;
@@ -86,7 +92,8 @@ final class SelectBinder {
             // With ORDER BY, PostgreSQL expands set-returning functions last, unless a key has one.
             boolean expandsLast = !orderBy.isEmpty()
                     && keys.stream().noneMatch(key -> placeholders.contains(key, Placeholders.RowSet.class));
-            results = expandsLast ? rows.resolveAllExceptRowSets(results) : rows.resolveAll(results);
+            List<Expression> resolved = expandsLast ? rows.resolveAllExceptRowSets(results) : rows.resolveAll(results);
+            results = projectVolatileKeys(rows, results, resolved, outputCount);
             rows.selectFirstRows(
                     results.subList(outputCount + sortKeyCount, results.size()),
                     results.subList(outputCount, outputCount + sortKeyCount),
@@ -98,6 +105,21 @@ final class SelectBinder {
         context.getHintedUnions().addSelect(select, sourceRows, from.scope(), query);
         Result result = select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
         return context.createsTable() ? markDeclaredTypes(result) : result;
+    }
+
+    /** Returns {@code resolved}, with one column for each volatile key and the results that equal it. The keys follow the outputs. */
+    private static List<Expression> projectVolatileKeys(
+            RowSource rows, List<Expression> results, List<Expression> resolved, int outputCount) {
+        Map<Expression, Expression> columnsByKey = new HashMap<>();
+        for (int index = outputCount; index < results.size(); index++) {
+            Expression key = resolved.get(index);
+            if (FunctionResolver.isVolatile(key)) {
+                columnsByKey.computeIfAbsent(results.get(index), _ -> rows.projectVolatileOperand(key));
+            }
+        }
+        return IntStream.range(0, results.size())
+                .mapToObj(index -> columnsByKey.getOrDefault(results.get(index), resolved.get(index)))
+                .toList();
     }
 
     /** Comes last, since a marked expression equals no unmarked key. A sort key stays equal to its output, which may be volatile. */
@@ -197,10 +219,10 @@ final class SelectBinder {
 
     private Expression bindKey(Clause clause, ExpressionNode node, int outputIndex) {
         if (outputIndex == SelectList.NOT_FOUND) {
-            return RandomCalls.findCopy(
-                    list.expressions(),
-                    context.getCoercions()
-                            .resolveUnknown(binder.withClause(clause).bind(node)));
+            Expression bound = context.getCoercions()
+                    .resolveUnknown(binder.withClause(clause).bind(node));
+            boundKeys.add(RandomCalls.findCopy(boundKeys, RandomCalls.findCopy(list.expressions(), bound)));
+            return boundKeys.getLast();
         }
         Expression key =
                 context.getCoercions().resolveUnknown(list.expressions().get(outputIndex));
