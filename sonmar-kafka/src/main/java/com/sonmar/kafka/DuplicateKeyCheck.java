@@ -25,6 +25,9 @@ final class DuplicateKeyCheck {
 
     private long rangeEnd = -1;
 
+    /** The position of the change at {@code rangeStart} if it is a read of an initial snapshot, before which deletes may be missing. */
+    private @Nullable SourcePosition snapshotPosition;
+
     /** A create event, and the key's next event, which is a delete of the same transaction. */
     private static final class Candidate {
         private final RowChange create;
@@ -70,9 +73,11 @@ final class DuplicateKeyCheck {
         if (change.keyHash() == null) {
             return;
         }
-        if (change.offset() != rangeStart - 1) {
+        if (change.offset() != rangeStart - 1
+                || (snapshotPosition != null && !snapshotPosition.equals(change.position()))) {
             rangeEnd = change.offset();
         }
+        snapshotPosition = change.isInitialRead() ? change.position() : null;
         rangeStart = change.offset();
         KeyScan scan = scansByKey.get(change.keyHash());
         if (scan == null) {

@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateChangeFilter {
     private static final int MAX_RECENT_CHANGE_COUNT = 8192;
-    private static final String RELOAD_HINT =
-            " truncate the table, and create the source on a new topic with a new snapshot";
+    static final String RELOAD_HINT = " truncate the table, and create the source on a new topic with a new snapshot";
     private static final Pattern QUOTED_KEY = Pattern.compile(
             "(?s)(?<=^the order of the changes of key |^the source table had two rows of key ).*(?= at offsets )");
 
@@ -41,6 +40,7 @@ final class LateChangeFilter {
     private final BooleanSupplier isCompacted;
     private final Map<Integer, PartitionHistory> historiesByPartition = new HashMap<>();
     private @Nullable String duplicateKeyError;
+    private List<RowChange> lastChanges = List.of();
 
     LateChangeFilter(TopicInspector inspector, RangeReader ranges, BooleanSupplier isCompacted) {
         this.inspector = inspector;
@@ -57,6 +57,7 @@ final class LateChangeFilter {
         Set<Integer> partitions = new HashSet<>(startOffsets.keySet());
         records.forEach(record -> partitions.add(record.partition()));
         BatchChanges batch = new BatchChanges(records, startOffsets, table);
+        lastChanges = batch.changes;
         // A tombstone has no position, and its delete event may have been omitted.
         boolean needsHistory = partitions.size() > 1
                 || batch.changes.stream().anyMatch(change -> change.position() != null)
@@ -81,6 +82,11 @@ final class LateChangeFilter {
     @Nullable
     String getDuplicateKeyError() {
         return duplicateKeyError;
+    }
+
+    /** Returns a change for each record that the last call of {@link #filterRecords} took. */
+    List<RowChange> getLastChanges() {
+        return lastChanges;
     }
 
     void clearHistory() {

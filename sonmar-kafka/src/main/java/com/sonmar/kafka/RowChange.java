@@ -3,10 +3,12 @@ package com.sonmar.kafka;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param emitNanos Debezium's time of the event; -1 if the event has none
  * @param transactionId PostgreSQL's; -1 if the event has none
  * @param isKeyUpdate whether it is the delete or the create event of an update of the primary key
+ * @param isInitialRead whether it is a read of a PostgreSQL snapshot that precedes the connector's first streamed commit
+ * @param runHash the hash of the ID that Debezium assigns to each start of a connector; 0 if the record has none
  */
 record RowChange(
         int partition,
@@ -31,7 +35,9 @@ record RowChange(
         long commitMillis,
         long emitNanos,
         long transactionId,
-        boolean isKeyUpdate) {
+        boolean isKeyUpdate,
+        boolean isInitialRead,
+        int runHash) {
     private static final Set<String> ROW_OPERATIONS = Set.of("c", "r", "u", "d");
 
     enum Kind {
@@ -65,7 +71,13 @@ record RowChange(
                 getLong(event.path("ts_ns")),
                 getLong(event.path("source").path("txId")),
                 record.headers().lastHeader("__debezium.oldkey") != null
-                        || record.headers().lastHeader("__debezium.newkey") != null);
+                        || record.headers().lastHeader("__debezium.newkey") != null,
+                kind == Kind.SNAPSHOT_READ
+                        && event.path("source").path("sequence").asText().startsWith("[null,")
+                        && !event.path("source").path("snapshot").asText().equals("incremental"),
+                record.headers().lastHeader("__debezium.context.runId") instanceof Header runId
+                        ? Arrays.hashCode(runId.value())
+                        : 0);
     }
 
     boolean removesRow() {
@@ -79,6 +91,11 @@ record RowChange(
 
     /** Orders two events of one key as their database did. Returns -1 or 1, or 0 if they do not tell. */
     int compareEvent(RowChange other) {
+        if (isCommittedBeforeRead(other)) {
+            return -1;
+        } else if (other.isCommittedBeforeRead(this)) {
+            return 1;
+        }
         int sendOrder =
                 compareTimestamp(other) != 0 ? compareTimestamp(other) : compareTimes(emitNanos, other.emitNanos);
         int positionOrder = position == null || other.position == null ? 0 : position.comparePosition(other.position);
@@ -89,6 +106,16 @@ record RowChange(
             return positionOrder;
         }
         return (sendOrder > 0 ? isStreamedAfterSnapshot(other) : other.isStreamedAfterSnapshot(this)) ? sendOrder : 0;
+    }
+
+    /** Debezium can send such a change again after the read. A later commit time indicates a database that was replaced. */
+    private boolean isCommittedBeforeRead(RowChange read) {
+        return kind != Kind.SNAPSHOT_READ
+                && read.kind == Kind.SNAPSHOT_READ
+                && position != null
+                && read.position != null
+                && position.isCommittedBefore(read.position)
+                && compareTimes(commitMillis, read.commitMillis) <= 0;
     }
 
     /** The stream that follows a snapshot can start below its position. The database's clock confirms the order of sending. */

@@ -68,6 +68,23 @@ record SourcePosition(Map<String, String> valuesByField) {
                 || (compareFields(other, List.of("commit_scn")) < 0 && compareFields(other, List.of("scn")) < 0);
     }
 
+    /**
+     * Returns whether a position in commit order is lower than in {@code other}. {@code lsn} and {@code scn} are not in that order. A change
+     * without a sequence is of a connector's first transaction, which is the first to commit.
+     */
+    boolean isCommittedBefore(SourcePosition other) {
+        String lsn = getLsn();
+        String otherCommitLsn = other.valuesByField.get(SEQUENCE_FIELD);
+        return !hasSequence() && lsn != null && otherCommitLsn != null
+                ? VALUE_ORDER.compare(lsn, otherCommitLsn) < 0
+                : compareFields(other, List.of(SEQUENCE_FIELD, "commit_lsn", "commit_scn", "file", "pos")) < 0;
+    }
+
+    @Nullable
+    String getLsn() {
+        return valuesByField.get("lsn");
+    }
+
     /** The first transaction that a connector streams has no sequence. */
     boolean hasSequence() {
         return valuesByField.containsKey(SEQUENCE_FIELD);

@@ -54,6 +54,9 @@ public final class SourceRunner implements AutoCloseable {
             if (error != null) {
                 return mayReadTable ? error : LateChangeFilter.omitKey(error);
             }
+            if (progress.snapshotCheck().error() != null) {
+                return progress.snapshotCheck().error();
+            }
             List<String> omittedColumns = progress.columns().listOmittedColumns(table);
             return omittedColumns.isEmpty()
                     ? null

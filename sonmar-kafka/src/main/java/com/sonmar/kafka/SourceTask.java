@@ -236,7 +236,10 @@ final class SourceTask implements Runnable {
                     DecodedBatch batch = decodeBatch(records, progress.offsets(), layout, readers);
                     Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
                     TaskProgress next = progress.withUnreadSince(guard.getUnreadSinceMillis())
-                            .withEventChecks(batch.columns(), readers.filter().getDuplicateKeyError())
+                            .withEventChecks(
+                                    batch.columns(),
+                                    readers.filter().getDuplicateKeyError(),
+                                    readers.filter().getLastChanges())
                             .withBatch(
                                     new TaskProgress.PendingBatch(progress.offsets(), records.size()),
                                     batch.rejectedCount(),

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.sonmar.common.schema.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
  * @param columns empty if the stored value lacks it
  * @param duplicateKeyError the first finding of a {@link DuplicateKeyCheck}, which does not stop the task
+ * @param snapshotCheck empty if the stored value lacks it
  */
 public record TaskProgress(
         int formatVersion,
@@ -43,7 +45,8 @@ public record TaskProgress(
         @Nullable String stopReason,
         boolean needsStaleRowCheck,
         ColumnHistory columns,
-        @Nullable String duplicateKeyError) {
+        @Nullable String duplicateKeyError,
+        SnapshotRestartCheck snapshotCheck) {
     private static final int FORMAT_VERSION = 2;
     private static final int MAX_ERROR_LENGTH = 1000;
 
@@ -66,6 +69,7 @@ public record TaskProgress(
                 formatVersion,
                 FORMAT_VERSION);
         columns = Objects.requireNonNullElse(columns, ColumnHistory.EMPTY);
+        snapshotCheck = Objects.requireNonNullElse(snapshotCheck, SnapshotRestartCheck.EMPTY);
     }
 
     static TaskProgress startAt(Map<Integer, OffsetAndMetadata> positions) {
@@ -84,7 +88,8 @@ public record TaskProgress(
                 null,
                 false,
                 ColumnHistory.EMPTY,
-                null);
+                null,
+                SnapshotRestartCheck.EMPTY);
     }
 
     /** Before format version 2, only its size in Kafka limited a batch. */
@@ -121,7 +126,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
@@ -140,7 +146,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withError(String message) {
@@ -159,7 +166,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withStopReason(String reason) {
@@ -178,7 +186,8 @@ public record TaskProgress(
                 Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."),
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withUnreadSince(@Nullable Long millis) {
@@ -197,7 +206,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withLayoutName(@Nullable String name) {
@@ -216,7 +226,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     TaskProgress withStaleRowCheck(boolean isNeeded) {
@@ -235,11 +246,12 @@ public record TaskProgress(
                 stopReason,
                 isNeeded,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     /** Adds what the Debezium events of a batch have shown. */
-    TaskProgress withEventChecks(ColumnHistory batchColumns, @Nullable String batchError) {
+    TaskProgress withEventChecks(ColumnHistory batchColumns, @Nullable String batchError, List<RowChange> changes) {
         return new TaskProgress(
                 formatVersion,
                 sequence,
@@ -255,7 +267,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns.appendHistory(batchColumns),
-                duplicateKeyError != null ? duplicateKeyError : batchError);
+                duplicateKeyError != null ? duplicateKeyError : batchError,
+                snapshotCheck.addChanges(changes));
     }
 
     /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
@@ -277,7 +290,8 @@ public record TaskProgress(
                 stopReason,
                 needsStaleRowCheck,
                 columns,
-                duplicateKeyError);
+                duplicateKeyError,
+                snapshotCheck);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

@@ -16,7 +16,19 @@ class PartitionHistoryTest {
         for (long offset = 0; offset < 100; offset++) {
             history.addChange(
                     new RowChange(
-                            0, offset, null, RowChange.Kind.SNAPSHOT_READ, offset, true, position, -1, -1, -1, false),
+                            0,
+                            offset,
+                            null,
+                            RowChange.Kind.SNAPSHOT_READ,
+                            offset,
+                            true,
+                            position,
+                            -1,
+                            -1,
+                            -1,
+                            false,
+                            true,
+                            0),
                     10);
         }
         List<RowChange> visited = new ArrayList<>();

@@ -21,6 +21,9 @@ class RowChangeTest {
             r | {"lsn": 10}                               | {"lsn": 9}                                  | 0
             u | {"lsn": 9, "sequence": "[\\"7\\",\\"9\\"]"} | {"lsn": 10, "sequence": "[\\"6\\",\\"10\\"]"} | 1
             u | {"lsn": 10, "sequence": "[null,\\"10\\"]"}  | {"lsn": 9, "sequence": "[\\"6\\",\\"9\\"]"}   | 1
+            r | {"file": "bin.01", "pos": 9}              | {"file": "bin.01", "pos": 4}                | 1
+            r | {"sequence": "[\\"7\\",", "ts_ms": 2}      | {"lsn": 6, "ts_ms": 1}                      | 1
+            r | {"sequence": "[\\"7\\",", "ts_ms": 1}      | {"lsn": 6, "ts_ms": 2}                      | -1
             u | {"file": "bin.000010", "pos": 4}          | {"file": "bin.000009", "pos": 900}          | 1
             """)
     void positionsOrderEventsUnlessTheTimesContradictThem(
