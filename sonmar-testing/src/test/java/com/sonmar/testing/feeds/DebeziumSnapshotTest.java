@@ -151,6 +151,18 @@ class DebeziumSnapshotTest extends KafkaFixture {
         assertThat(loadRecords()).contains(RESTART_ERROR);
     }
 
+    /** Key 1 was deleted between the snapshots, and key 2 is created after the second. */
+    @Test
+    @ExpectedToFail(value = "the second snapshot has no event", withExceptions = AssertionError.class)
+    void aRestartedSnapshotOfAnEmptyTableIsReported() throws Exception {
+        createObjects("emptied", 1);
+        addRecord(0, createEvent("r", 1, "last", null, 10));
+        runId = "run-2";
+        addRecord(0, createEvent("c", 2, null, null, 20));
+
+        assertThat(loadRecords()).contains(RESTART_ERROR);
+    }
+
     @Test
     @ExpectedToFail(value = "the events are those of a restarted snapshot", withExceptions = AssertionError.class)
     void aBlockingSnapshotInTheFirstTransactionAfterARestartIsNoError() throws Exception {
