@@ -98,8 +98,8 @@ final class CommitOrder {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
-        Set<Long> readTableIds =
-                Sets.union(readTargetIds, reads.findReads(_ -> true).keySet());
+        Set<Long> readTableIds = Sets.union(
+                readTargetIds, removals.mergeInto(reads.findReads(_ -> true)).keySet());
         LongUnaryOperator ownRowCounts = countOwnRows(writes);
         schemaChanges.checkChanges();
         writes.allowRenames(schemaChanges.listRenamedTableIds());

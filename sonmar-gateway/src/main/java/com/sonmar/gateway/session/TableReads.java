@@ -175,7 +175,7 @@ final class TableReads {
         return catalog.findTable(name).map(entry -> entry.definition().id());
     }
 
-    private static boolean isEarlier(Cut first, Cut second) {
+    static boolean isEarlier(Cut first, Cut second) {
         return first.catalogVersion() < second.catalogVersion()
                 || Streams.zip(first.positions().stream(), second.positions().stream(), Long::compare)
                         .anyMatch(order -> order < 0);

@@ -256,10 +256,15 @@ final class Transaction {
 
     /** The client has chosen to omit the writes since its token, but not those that follow the query. */
     private void recordQueryAtToken(PlanNode.Scan scan) {
+        long tableId = scan.table().id();
+        removals.recordRead();
+        cuts.releaseCutBeforeWrite();
         PinnedCut fresh = cuts.getSharedQueryCut();
-        if (fresh.getCatalog().findTable(scan.table().id()).isPresent()) {
-            reads.recordQuery(scan, fresh.getCut());
-        }
+        schemaChanges.getCatalog(fresh).findTable(tableId).ifPresent(current -> {
+            TableDefinition renamed =
+                    scan.table().withIdentity(tableId, current.definition().name());
+            reads.recordQuery(new PlanNode.Scan(renamed, scan.columns()), fresh.getCut());
+        });
     }
 
     /** Refuses a read of a table whose stored rows do not have the layout that the transaction has given it. */

@@ -83,6 +83,28 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", reload.endsWith("; TABLE source") ? "" : "1:10");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {LOAD, "INSERT INTO target TABLE source;"})
+    void reloadThatDropsTheRenamedTableLastKeepsAConcurrentWrite(String load) throws SQLException {
+        second.execute("INSERT INTO source VALUES (1, 10)");
+        String reload =
+                "BEGIN; ALTER TABLE target RENAME TO first_copy; CREATE TABLE target (id int, n bigint);" + load;
+        first.execute(reload);
+        second.execute(LIVE_INSERT);
+        first.assertFails("40001", "DROP TABLE first_copy; COMMIT");
+        assertRows("target", "2:20");
+
+        first.execute(reload + "DROP TABLE first_copy; COMMIT");
+        assertRows("target", "1:10");
+    }
+
+    @Test
+    void reloadStoresItsRowsBeforeItDropsAColumn() throws SQLException {
+        second.execute(LIVE_INSERT);
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + "ALTER TABLE target DROP n; COMMIT");
+        assertRows("target", "1");
+    }
+
     @Test
     void blockKeepsARowThatIsImportedDuringItsLoad(@TempDir Path directory) throws Exception {
         first.execute("BEGIN; TRUNCATE target;" + LOAD);

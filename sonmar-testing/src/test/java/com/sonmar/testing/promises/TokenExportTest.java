@@ -35,6 +35,32 @@ class TokenExportTest extends TwoSessionFixture {
         assertRows("target", "1:10");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE target", "DROP TABLE target; CREATE TABLE target (id int, n bigint)"})
+    void exportHidesNoWriteSinceTheRemoval(String removal) throws SQLException {
+        String token = second.queryValue("SELECT sonmar.current_cut()");
+        first.execute("BEGIN;" + removal);
+        second.execute("INSERT INTO target VALUES (2, 20)");
+        first.execute("/*+ cut('%s') */ TABLE target".formatted(token));
+        first.assertFails("40001", "INSERT INTO target VALUES (1, 10); COMMIT");
+        assertRows("target", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE target; INSERT INTO target VALUES (1, 10)",
+                "DROP TABLE target; ALTER TABLE first_copy RENAME TO target"
+            })
+    void blockUndoesASwapAfterAnExportAtAnEarlierToken(String undo) throws SQLException {
+        second.execute("INSERT INTO target VALUES (1, 10)");
+        String token = second.queryValue("SELECT sonmar.current_cut()");
+        second.execute("ALTER TABLE target RENAME TO first_copy; CREATE TABLE target (id int, n bigint)");
+        first.execute("BEGIN; /*+ cut('%s') */ TABLE target".formatted(token));
+        first.execute(undo + "; COMMIT");
+        assertRows("target", "1:10");
+    }
+
     @Test
     void messageCountsItsOwnWritesBeforeTheExport() throws SQLException {
         String token = second.queryValue("SELECT sonmar.current_cut()");
