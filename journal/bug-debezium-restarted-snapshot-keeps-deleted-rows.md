@@ -6,6 +6,7 @@
 - **Cause:** Debezium streams from the position of the new snapshot, so the topic has no delete events. Nothing tracked snapshots, and `DuplicateKeyCheck` trusted a key's event from before the gap.
 - **Fix:** A task stores the LSN, the timestamp and the connector's run ID of its first event. It keeps an `error` after a read without a previous commit that is not incremental, was sent later, and has another LSN and run ID.
   It continues, and the rows stay until the table is reloaded. `DuplicateKeyCheck` pairs no events across the start of such a snapshot.
+  A random load then gave the same false report with blocking snapshots, which can read a row before the stream creates it. So only a read of an initial snapshot counts as an existing row.
 - **Rejected:** Reporting only a snapshot that lacks its `last` event. That misses every table that was complete when Connect stopped in another one, a crash before the snapshot's offset is stored, and `snapshot.mode=always`.
 - **Cost:** The task's register has one more field. One healthy sequence is reported, as described below.
 - **Test:** `DebeziumSnapshotTest`.

@@ -43,11 +43,12 @@ final class DuplicateKeyCheck {
             return create.isKeyUpdate() || delete.isKeyUpdate();
         }
 
-        /** A plain insert may follow an unseen TRUNCATE. */
+        /** A plain insert may follow an unseen TRUNCATE, and a blocking snapshot can read a row that is created after its position. */
         boolean followsExistingRow() {
             return isKeyUpdate()
                     && previous != null
                     && !previous.removesRow()
+                    && (previous.kind() != RowChange.Kind.SNAPSHOT_READ || previous.isInitialRead())
                     && hasAscendingPositions(previous, create);
         }
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +78,7 @@ class DebeziumFidelityTest extends KafkaFixture {
         createObjects(tableName);
         String oldRow = "{'id': 2, 'note': '%s', 'total': %d}".formatted(oldNote, oldTotal);
         if (hasSnapshot) {
-            addEvent("r", 1, oldRow);
+            addEvent("r", 1, oldRow, 0, null);
         }
         addEvent("c", 2, "{'id': 2, 'note': 'a', 'total': 10}");
         if (isKeyUpdate) {
@@ -215,7 +216,8 @@ class DebeziumFidelityTest extends KafkaFixture {
     }
 
     /** Of the fields of {@code image}, only {@code note} is optional. */
-    private void addEvent(String operation, int transactionId, String image, int lsn, int previousCommitLsn)
+    private void addEvent(
+            String operation, int transactionId, String image, int lsn, @Nullable Integer previousCommitLsn)
             throws IOException {
         var row = JSON.readTree(image.replace('\'', '"'));
         ObjectNode event = JSON.createObjectNode();
@@ -233,7 +235,10 @@ class DebeziumFidelityTest extends KafkaFixture {
         payload.putObject("source")
                 .put("txId", transactionId)
                 .put("lsn", lsn)
-                .put("sequence", "[\"%d\",\"%d\"]".formatted(previousCommitLsn, lsn));
+                .put(
+                        "sequence",
+                        "[%s,\"%d\"]"
+                                .formatted(previousCommitLsn == null ? null : "\"" + previousCommitLsn + "\"", lsn));
         records.add(new ProducerRecord<>(name, "{\"id\": " + row.get("id") + "}", event.toString()));
     }
 

@@ -133,6 +133,20 @@ class DebeziumSnapshotTest extends KafkaFixture {
         assertThat(queryText("SELECT id FROM always")).isEqualTo("2");
     }
 
+    /** The snapshot reads the row that the last transaction creates. */
+    @Test
+    void aBlockingReadThatIsAheadOfTheStreamShowsNoDeferrableKey() throws Exception {
+        createObjects("ahead", 1);
+        addRecord(0, createEvent("r", 1, "last", 20, 20));
+        addRecord(0, createEvent("c", 1, null, 25, 30));
+        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
+        addRecord(0, createEvent("d", 1, null, 25, 31));
+        addRecord(0, createEvent("c", 1, null, 35, 40));
+
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("TABLE ahead")).isEqualTo("1 40");
+    }
+
     /** The events are those of a blocking snapshot that was repeated. */
     @Test
     @ExpectedToFail(value = "only PostgreSQL's events have a sequence", withExceptions = AssertionError.class)
