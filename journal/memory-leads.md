@@ -36,8 +36,6 @@ Each case ran once, on 32 cores with a load above 300, so the writes were slow.
 | `log.failure-timeout=20s`, which keeps the paused node in its epochs; 64 clients | The leaders, which held the unsent requests, survived, and all writes succeeded. **The paused node exited** with `Java heap space`. |
 | The same, with a server that stops reading at an eighth of its heap | No node exited. 3 of 192 writes failed, since shards had no confirmed leader for 20 s. |
 
-The exit is open. Its likely cause, which no heap dump has confirmed: a server reads up to `rpc.max-in-flight-bytes`, 128 MiB, from each connection whatever its heap,
-and a follower refuses entries only once its event loop reaches them. The third case's limit was not adopted: it changes every node below 1 GiB, and one run does not show that it is safe.
-With a log heap below 1 GiB, set `rpc.max-in-flight-bytes` to an eighth of it on the log nodes; that also bounds their own unsent requests, and was not run.
+The exit is [fixed](bug-paused-log-follower-exhausts-heap.md), without the third case's limit. That entry also explains the failed writes.
 
 `LogReplyHeapTest` was not run again with the default timeouts, because that load would have decided the result.

@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ public final class LogServer {
     private final ServerEnvironment environment;
     private final ReplicationContext context;
     private final ShardReader reader;
+    private final EntryAdmission admission;
     private final int shardCount;
     private final String logId;
     private final Duration scrubInterval;
@@ -116,6 +118,7 @@ public final class LogServer {
                 minPositions,
                 environment.meters());
         reader = new ShardReader(loop, store);
+        admission = new EntryAdmission(loop, LogServerSettings.getMaxPendingEntryBytes());
     }
 
     public void start() {
@@ -125,7 +128,10 @@ public final class LogServer {
             expireWriteRecords();
             scheduleIdentityScrub();
         });
-        register(ClientProtocol.APPEND, request -> getShard(request.shard()).append(request));
+        registerWithAdmission(
+                ClientProtocol.APPEND,
+                request -> request.entry().length,
+                request -> getShard(request.shard()).append(request));
         register(
                 ClientProtocol.CUT,
                 context.loop()::executeUnordered,
@@ -143,7 +149,12 @@ public final class LogServer {
                                 request));
         register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
-        register(PeerProtocol.REPLICATE, request -> getShard(request.shard()).replicate(request));
+        registerWithAdmission(
+                PeerProtocol.REPLICATE,
+                request -> request.entries().stream()
+                        .mapToLong(entry -> entry.length)
+                        .sum(),
+                request -> getShard(request.shard()).replicate(request));
         register(PeerProtocol.FETCH, reader::fetch);
         register(PeerProtocol.READ_RECORD, request -> environment.epochStore().read(request.shard()));
         register(
@@ -210,6 +221,14 @@ public final class LogServer {
 
     private <Q, R> void register(RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
         environment.rpcServer().register(method, request -> submitRequest(executor, handler, request));
+    }
+
+    private <Q, R> void registerWithAdmission(
+            RpcMethod<Q, R> method, ToLongFunction<Q> countEntryBytes, Function<Q, CompletableFuture<R>> handler) {
+        environment.rpcServer().register(method, request -> {
+            long entryBytes = countEntryBytes.applyAsLong(request);
+            return submitRequest(task -> admission.submitTask(entryBytes, task), handler, request);
+        });
     }
 
     private <Q, R> CompletableFuture<R> submitRequest(

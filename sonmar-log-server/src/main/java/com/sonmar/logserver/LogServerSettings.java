@@ -68,6 +68,11 @@ public final class LogServerSettings {
         return Math.min(settings.get(CACHE_SIZE), HEAP_BYTES / 8);
     }
 
+    /** Up to twice as much is on the heap, because the loop holds a burst's requests until it has handled the last. */
+    static long getMaxPendingEntryBytes() {
+        return HEAP_BYTES / 16;
+    }
+
     /** Idempotency keys and entry indexes may fill half of the heap, and key hashes an eighth if a node leads every shard. */
     static ReplicationOptions getReplicationOptions(Settings settings, int shardCount) {
         long shardHeapBytes = HEAP_BYTES / shardCount;
