@@ -33,9 +33,7 @@ class WideResultHeapTest {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1)
                         .addJvmOption(Role.WORKER, "-Xmx256m")
-                        .addJvmOption(Role.GATEWAY, "-Xmx4g")
-                        // On a loaded machine, a reply can wait for several seconds behind the pages of others.
-                        .putSetting("query.worker-timeout", "1m"))) {
+                        .addJvmOption(Role.GATEWAY, "-Xmx4g"))) {
             cluster.execute(
                     "CREATE TABLE t (id int, body text)",
                     "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, %d) n".formatted(ROW_COUNT));
