@@ -99,3 +99,19 @@ Two models that did not write these changes read them, and ran nothing.
 | `AggregateHeapTest` | The subquery case ended the gateway in a full run, so it is an open bug again. | Weaker. It now checks the outcomes before it is skipped. |
 | `WriteReevaluationTest` | Two cases changed the isolation level after a write, which is now `25001` as in PostgreSQL. They expect that, and unchanged rows. | As strict |
 | `ReevaluatedScanTest` | One case failed by chance on [an open bug](bug-uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | Narrower alone; the bounds are unchanged. |
+
+## Wide values: `3b68c886` and `88bfdd3d`
+
+A model that wrote neither commit read them. Its runs were on 32 shared cores, at load averages of about 100 to 170.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `WideResultHeapTest` | Its skips became assertions, and its deadline rose from 2 to 10 min. | Stricter, since the former deadline only skipped it. The workload and heaps are unchanged. Without the fix it failed in 1 of 1 runs, with the worker's `OutOfMemoryError`. |
+| The same | `query.worker-timeout` rose from 1.5 s to 1 min. | Eased, so the default is restored. With it the test passed 2 of 2 runs, in 140 s and 117 s. |
+| `LargeQueryTest` (read, not run) | It gains two tests. | As strict as at `cdba4a43` on surviving nodes: both original statements run on the whole table, and must end with one exact SQLSTATE. Whole-table results are now checked too. The statements end by a timeout of 5 s instead of `53200`, so what they do later is not tested. |
+| `ScanSchedulerTest` | It gains a case. | As strict |
+
+The eased timeout hid a weakness of the product, which is not fixed. While the fix was being written, one run with the default failed under a far higher load,
+with `worker.poll ... no reply within 3000 ms`, which is a second attempt's timeout. `WorkerClient.prepareRetry` counts `query.retry-timeout` from a scan's first failure,
+even if the next attempt then receives pages or waits its turn for longer than that. So two late replies over 30 s apart fail a query whose worker is alive. It gets an error, and no wrong result.
+Two passes do not exclude that this fails the test on an overloaded machine. An untried fix is to restart that timeout whenever an attempt has received a reply, up to a bounded number of attempts.
