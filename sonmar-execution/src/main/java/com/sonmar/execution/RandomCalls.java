@@ -182,19 +182,14 @@ public final class RandomCalls {
                                 : node));
     }
 
-    /** Returns the first unsealed call, without its outer references. */
+    /** Returns the first unsealed call. */
     static Optional<Expression> findCall(PlanNode plan) {
         List<Expression> calls = new ArrayList<>();
         Plans.rewriteExpressions(
                 plan,
                 expression -> Expressions.rewrite(expression, node -> {
                     if (node instanceof Expression.Call call && isUnsealed(call)) {
-                        calls.add(new Expression.Call(
-                                FUNCTION,
-                                call.arguments().stream()
-                                        .filter(argument -> !OuterReferences.isOuterReference(argument))
-                                        .toList(),
-                                call.type()));
+                        calls.add(call);
                     }
                     return node;
                 }));

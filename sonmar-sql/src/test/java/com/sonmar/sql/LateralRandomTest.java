@@ -2,6 +2,7 @@ package com.sonmar.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +15,6 @@ class LateralRandomTest {
             strings = {
                 "(SELECT random() r, id) l",
                 "(VALUES (random(), id)) l (r, k)",
-                "(SELECT r FROM (SELECT random() r) s WHERE id > 0) l",
                 "(SELECT r FROM (SELECT random() r, id) s) l",
                 "(SELECT r FROM (VALUES (random(), id), (NULL, id)) v (r, k) WHERE r IS NOT NULL) l"
             })
@@ -36,13 +36,6 @@ class LateralRandomTest {
                 "(SELECT min(random()) FROM (SELECT n UNION ALL SELECT n) u) < 0.293",
                 "(SELECT random() FROM (SELECT n) u) < 0.5",
                 "(SELECT random() FROM (SELECT max(id + n) FROM generate_series(1, 6) id) u) < 0.5",
-                "(SELECT max(r) FROM (VALUES (-n), (random())) v (r)) < 0.5",
-                "(SELECT r FROM (SELECT random() r) s WHERE n > 0) < 0.5",
-                "(SELECT r FROM (SELECT sum(random()) r FROM generate_series(1, 2)) s WHERE n > 0) < 1",
-                "(SELECT id FROM (SELECT id FROM generate_series(1, 6) id ORDER BY random() LIMIT 1) s WHERE n > 0) < 4",
-                "(SELECT (SELECT r FROM (SELECT random() r) s WHERE n > 0)) < 0.5",
-                "(SELECT r FROM (SELECT (SELECT random() + id) r FROM generate_series(0, 0) id) s WHERE n > 0) < 0.5",
-                "1 NOT IN (SELECT r FROM (SELECT floor(random() * 2) r) s WHERE n > 0)",
                 "(SELECT random() + n) < (SELECT random() + n)",
                 "(WITH RECURSIVE r (k, x) AS (SELECT n * 0, 1::float8 UNION ALL SELECT k + 1, random() FROM r WHERE k < 2)"
                         + " SELECT min(x) FROM r) < 0.293"
@@ -51,6 +44,73 @@ class LateralRandomTest {
         assertThat(new TestDatabase(new Planner())
                         .queryRows("SELECT n FROM generate_series(1, 400) n WHERE " + condition))
                 .hasSizeBetween(100, 300);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a part of a subquery without an outer reference draws once",
+            withExceptions = AssertionError.class)
+    void drawsAnUncorrelatedPartForEachOuterRow() {
+        for (String condition : List.of(
+                "(SELECT max(r) FROM (VALUES (-n), (random())) v (r)) < 0.5",
+                "(SELECT r FROM (SELECT random() r) s WHERE n > 0) < 0.5",
+                "(SELECT r FROM (SELECT sum(random()) r FROM generate_series(1, 2)) s WHERE n > 0) < 1",
+                "(SELECT id FROM (SELECT id FROM generate_series(1, 6) id ORDER BY random() LIMIT 1) s WHERE n > 0) < 4",
+                "(SELECT (SELECT r FROM (SELECT random() r) s WHERE n > 0)) < 0.5",
+                "(SELECT r FROM (SELECT (SELECT random() + id) r FROM generate_series(0, 0) id) s WHERE n > 0) < 0.5",
+                "1 NOT IN (SELECT r FROM (SELECT floor(random() * 2) r) s WHERE n > 0)")) {
+            drawsForEachOuterRow(condition);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a part of a lateral item without an outer reference draws once",
+            withExceptions = AssertionError.class)
+    void drawsAnUncorrelatedPartOfALateralItemForEachRow() {
+        givesEachOuterRowItsOwnValue("(SELECT r FROM (SELECT random() r) s WHERE id > 0) l");
+    }
+
+    /** PostgreSQL plans each of these as a join with the sample, which has one row of each of 100 groups. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE EXISTS (%s)",
+                "WHERE NOT EXISTS (%s)",
+                ", LATERAL (%s) l",
+                "LEFT JOIN LATERAL (%s) l ON true WHERE l.id IS NULL"
+            })
+    void drawsAJoinedSampleOnce(String clause) {
+        String sample = """
+                SELECT id FROM (SELECT DISTINCT ON (id / 2) id FROM generate_series(0, 199) id ORDER BY id / 2, random()) s
+                WHERE id = n""";
+        assertThat(new TestDatabase(new Planner())
+                        .queryRows("SELECT n / 2 FROM generate_series(0, 199) n " + clause.formatted(sample)))
+                .hasSize(100)
+                .doesNotHaveDuplicates();
+    }
+
+    /** The subquery returns 1 or NULL, so NOT IN is never true. */
+    @Test
+    void drawsAnUncorrelatedPartOfNotInOnce() {
+        assertThat(new TestDatabase(new Planner()).queryRows("""
+                        SELECT n FROM (SELECT n, n % 10 g FROM generate_series(1, 400) n) t WHERE 1 NOT IN (
+                            SELECT v FROM (SELECT * FROM (VALUES (1), (NULL)) z (v) ORDER BY random() LIMIT 1) s WHERE g >= 0)""")).isEmpty();
+    }
+
+    /** Each condition is false or NULL for any one result of its subquery. */
+    @Test
+    @ExpectedToFail(value = "each copy of a correlated subquery draws again", withExceptions = AssertionError.class)
+    void drawsACopiedSubqueryOnce() {
+        for (String condition : List.of(
+                "1 NOT IN (SELECT v FROM (VALUES (1), (NULL)) z (v) WHERE g >= 0 ORDER BY random() LIMIT 1)",
+                "CASE WHEN g >= 0 THEN CASE (SELECT floor(random() * 2) WHERE n > 0) WHEN 0 THEN false WHEN 1 THEN false"
+                        + " ELSE true END END")) {
+            assertThat(new TestDatabase(new Planner())
+                            .queryRows("SELECT n FROM (SELECT n, n % 10 g FROM generate_series(1, 400) n) t WHERE "
+                                    + condition))
+                    .isEmpty();
+        }
     }
 
     /** PostgreSQL evaluates these parts once, too. */

@@ -17,7 +17,6 @@ import com.sonmar.functions.format.JsonbSortKey;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -74,11 +73,6 @@ public final class Relation {
     /** Returns the plan as it was built. */
     public PlanNode getUnoptimizedPlan() {
         return plan;
-    }
-
-    /** {@code rewriter} changes only expressions. */
-    public Relation rewritePlan(UnaryOperator<PlanNode> rewriter) {
-        return derive(rewriter.apply(plan));
     }
 
     public Relation filter(Expression predicate) {

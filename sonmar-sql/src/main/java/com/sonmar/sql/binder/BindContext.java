@@ -29,7 +29,6 @@ final class BindContext {
     private final Coercions coercions;
     private final SqlFunctions sqlFunctions = new SqlFunctions(this);
     private final Placeholders placeholders = new Placeholders();
-    private final CorrelatedRandomCalls correlatedRandomCalls = new CorrelatedRandomCalls();
 
     private final RelationFactory relations = new RelationFactory();
     private final boolean createsTable;
@@ -103,10 +102,6 @@ final class BindContext {
 
     Expression createRandomCall() {
         return coercions.createCall("random", List.of(new Expression.Constant(Value.ofBigint(allocateId()))));
-    }
-
-    CorrelatedRandomCalls getCorrelatedRandomCalls() {
-        return correlatedRandomCalls;
     }
 
     RelationFactory getRelations() {

@@ -100,12 +100,10 @@ record Environment(
                         alias.name());
             }
             if (definition.recursive()) {
-                RecursiveQueryBinder binder = new RecursiveQueryBinder(extended, definition);
-                visible.put(
-                        alias.name(), () -> context.getCorrelatedRandomCalls().bindCommonTable(binder::bindReference));
+                visible.put(alias.name(), new RecursiveQueryBinder(extended, definition)::bindReference);
             } else {
-                BoundQuery query = context.getCorrelatedRandomCalls()
-                        .bindCommonTable(() -> new QueryBinder(extended).bindResolved(definition.query()))
+                BoundQuery query = new QueryBinder(extended)
+                        .bindResolved(definition.query())
                         .withAlias(alias);
                 visible.put(alias.name(), () -> query);
             }

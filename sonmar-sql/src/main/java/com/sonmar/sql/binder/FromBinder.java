@@ -78,7 +78,7 @@ final class FromBinder {
         Source result = first;
         for (FromItem item : items) {
             Correlation correlation = new Correlation(context, result.scope(), Clause.FUNCTION_TABLE);
-            Source right = bindLateral(item, environment, correlation);
+            Source right = bind(item, environment.withCorrelation(correlation));
             Scope scope = result.scope()
                     .concatenate(right.scope().shift(result.relation().getColumnCount()));
             result = new Source(
@@ -113,11 +113,6 @@ final class FromBinder {
                 table.primaryKey().stream().map(columns::get).toList();
         Table entry = new Table(alias == null ? table.name() : alias.name(), fields, names, primaryKey, null);
         return new Source(scan, new Scope(List.of(entry), fields));
-    }
-
-    private Source bindLateral(FromItem item, Environment outer, Correlation correlation) {
-        return context.getCorrelatedRandomCalls()
-                .bindItem(correlation, () -> bind(item, outer.withCorrelation(correlation)));
     }
 
     /** {@code lateral} adds the items to the left, which a function or a LATERAL query may read. */
@@ -213,7 +208,7 @@ final class FromBinder {
         context.enterNesting();
         Source left = bind(join.left(), lateral);
         Correlation correlation = new Correlation(context, left.scope(), Clause.FUNCTION_TABLE);
-        Source right = bindLateral(join.right(), lateral, correlation);
+        Source right = bind(join.right(), lateral.withCorrelation(correlation));
         context.leaveNesting();
         Scope rightScope = right.scope().shift(left.relation().getColumnCount());
         if (join.natural() || !join.usingColumns().isEmpty()) {

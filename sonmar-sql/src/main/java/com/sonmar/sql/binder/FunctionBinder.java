@@ -174,10 +174,7 @@ final class FunctionBinder {
         if (binder.getClause() == Clause.ON_CONFLICT) {
             throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
         }
-        // PostgreSQL keeps the rows of a function in FROM until an outer value in its arguments changes.
-        return binder.getClause() == Clause.FUNCTION_TABLE
-                ? context.createRandomCall()
-                : context.getCorrelatedRandomCalls().registerCall(context.createRandomCall());
+        return context.createRandomCall();
     }
 
     private Expression bindRowSet(FunctionCall call) {

@@ -39,9 +39,7 @@ final class SubqueryBinder {
         this.binder = binder;
         context = binder.getEnvironment().context();
         correlation = new Correlation(context, binder.getScope(), binder.getClause());
-        Environment environment = binder.getEnvironment().withCorrelation(correlation);
-        query = context.getCorrelatedRandomCalls()
-                .bindSubquery(environment.correlations(), () -> new QueryBinder(environment).bindResolved(node));
+        query = new QueryBinder(binder.getEnvironment().withCorrelation(correlation)).bindResolved(node);
     }
 
     Expression bindExists() {
