@@ -28,9 +28,9 @@ final class InitialBackup {
     static Optional<String> writeIfMissing(
             ObjectStore store, RpcClient rpc, List<Member> nodes, int shardCount, @Nullable String requestedClusterId) {
         List<BackupName> names = BackupName.listNames(store, null);
-        List<String> knownClusterIds =
-                requestedClusterId == null ? LogMarkers.listStartedClusterIds(store) : List.of(requestedClusterId);
-        Set<String> candidates = new HashSet<>(knownClusterIds);
+        List<String> startedClusterIds = LogMarkers.listStartedClusterIds(store);
+        Set<String> candidates =
+                new HashSet<>(requestedClusterId == null ? startedClusterIds : List.of(requestedClusterId));
         if (requestedClusterId == null) {
             candidates.addAll(LogDisks.readClusterIds(rpc, nodes));
         }
@@ -48,8 +48,8 @@ final class InitialBackup {
         CatalogBackup backup =
                 new CatalogBackup(new ClusterInfo(logIds.iterator().next(), shardCount), List.of());
         LogDisks disks = LogDisks.scanDisks(rpc, nodes, backup);
-        if (!knownClusterIds.contains(backup.cluster().clusterId())) {
-            checkStoreUnreached(store, disks, backup.cluster(), !names.isEmpty());
+        if (!startedClusterIds.contains(backup.cluster().clusterId())) {
+            checkStoreUnreached(store, disks, backup.cluster(), requestedClusterId == null && !names.isEmpty());
         }
         checkDisks(disks, backup.cluster());
         new BackupStore(store).writeBackup(backup);
@@ -58,11 +58,11 @@ final class InitialBackup {
 
     /** Throws if {@code store}, which has no trace of {@code cluster}, is probably not its store. Only a tiering node trims the log. */
     private static void checkStoreUnreached(
-            ObjectStore store, LogDisks disks, ClusterInfo cluster, boolean hasOtherBackups) {
+            ObjectStore store, LogDisks disks, ClusterInfo cluster, boolean needsClusterId) {
         boolean isTrimmed = disks.inventories().stream()
                 .flatMap(disk -> disk.records().stream())
                 .anyMatch(record -> record.trimPosition() > 0);
-        if (isTrimmed || hasOtherBackups) {
+        if (isTrimmed || needsClusterId) {
             throw SqlState.UNDEFINED_FILE.toException(
                     "there is no backup under %s of cluster %s, to which the disks belong. Check the object-store settings%s",
                     store.toLocation(BackupName.ROOT_PREFIX),

@@ -9,6 +9,7 @@ import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +43,13 @@ class FirstBackupRestoreTest {
             steps.replaceMetadata("log-1", "log-2", "log-3");
 
             assertThat(steps.runRestore("--allow-data-loss")).contains("Check the object-store settings");
+            String clusterId = Files.readString(cluster.getProcesses()
+                            .getNode("log-1")
+                            .dataDirectory()
+                            .resolve("cluster-id"))
+                    .strip();
+            assertThat(steps.runRestore("--allow-data-loss", "--cluster-id", clusterId))
+                    .contains("Check the object-store settings");
         }
     }
 
