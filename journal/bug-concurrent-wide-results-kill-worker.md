@@ -1,4 +1,4 @@
-# Concurrent wide results end a worker
+# Concurrent wide results ended a worker
 
 - **Found by:** a developer, which is a model, while it checked other servers for [a log node's bug](bug-unsent-log-replies-exhaust-memory.md).
 - **How it showed:** 64 clients each ran `SELECT id + N, repeat(body, 250)` over 2,000 rows, with results of 16 MB. The only worker, with a heap of 256 MiB, exited with `Java heap space`.
@@ -21,6 +21,6 @@
   `ReplyBudget` for pages: a page's size is unknown before it is read, and a scan keeps the rest of a batch between polls.
 - **Checked:** 64 clients each, on a worker of 256 MiB: three wide columns, values of 1 MB, a maximum, a sort, a larger table, stored wide values, and many rows of 224 bytes. The worker survived all.
   The machine's load was over 200 on 32 cores, so some clients reached the script's timeouts, and no time was measured.
-- **Cost:** Wide steps run at most four at a time with 256 MiB. A spilled result takes one more round trip, and may wait for others; behind a paused gateway, for up to 20 s.
+- **Cost:** Wide steps run at most four at a time with 256 MiB. A spilled result takes one more round trip, and may wait for others; behind a paused gateway, for up to 20 s. [Small scans of long values wait too](bug-small-scan-waits-behind-wide-queries.md).
 - **Not covered:** Values that a gateway computes itself take no permit.
 - **Test:** `WideResultHeapTest`, `WideStepPermitsTest`, `ScanSchedulerTest`.

@@ -5,5 +5,5 @@
 - **Cause:** Each shard fetched on its own. The [bound on disk reads](bug-large-entries-exhaust-log-heap.md) ends with the read, but a source holds each reply until it is sent.
 - **Fix:** A node has at most three fetches in flight to another (`FetchQueue`). One failure also fails the waiting ones, so a paused source still costs one timeout.
 - **Cost:** A refill or a failover with gaps in many shards takes more round trips. Not measured.
-- **What remains:** Replies to readers wait in the source in the same way. Their number is bounded by each reader, not by the source.
+- **Limit:** Replies to readers waited in the source in the same way, which was [fixed later](bug-unsent-log-replies-exhaust-memory.md).
 - **Test:** `LogHeapTest.refillsANodeThatPauses`, which fails without the fix, and `FetchQueueTest`.

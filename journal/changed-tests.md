@@ -115,3 +115,17 @@ The eased timeout hid a weakness of the product, which is not fixed. While the f
 with `worker.poll ... no reply within 3000 ms`, which is a second attempt's timeout. `WorkerClient.prepareRetry` counts `query.retry-timeout` from a scan's first failure,
 even if the next attempt then receives pages or waits its turn for longer than that. So two late replies over 30 s apart fail a query whose worker is alive. It gets an error, and no wrong result.
 Two passes do not exclude that this fails the test on an overloaded machine. An untried fix is to restart that timeout whenever an attempt has received a reply, up to a bounded number of attempts.
+
+## The other commits after `558f4a60`
+
+A model that wrote none of these changes read their removed and changed test lines, and ran nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `ReusedNameTest` | `9124df9c` replaced two tests that a write completes in a rotated table. It must now fail with `55006`. | Less strict on success, and kept: completing there [lost rows](bug-started-write-escapes-name-guard.md). The retry must add no row, but the first attempt may leave any 1 to 99 of 100. |
+| `DebeziumFidelityTest` | `621fc043` made the read of the case `equal_rows` that of an initial snapshot. It had a previous commit, as a blocking snapshot's read has. | Less strict, and kept. The assertions are unchanged, but after a blocking snapshot the source no longer detects two equal rows with one key, since that [gave false reports](bug-debezium-restarted-snapshot-keeps-deleted-rows.md). The known issue of `DEFERRABLE` keys includes it. |
+| `ReevaluatedScanTest`, `LateralRandomTest` | `eb214ccf` [undid a fix](bug-exists-redraws-random-sample.md), and made that fix's cases expected failures. | As strict as at `558f4a60`. Each runs its cases in one loop, so those after the first failure do not run. |
+| `AggregateHeapTest` | The subquery case is no longer skipped after `OutOfMemoryError`. | Stricter |
+| `ConcurrentMessageTest` | The reload in a block lost its expected-failure mark, and must give `40001` and keep both rows. | Stricter |
+| `DestructiveRetryTest`, `FirstBackupRestoreTest`, `MessageRollbackTest`, `RenameCommitTest` | Five tests lost their marks, with unchanged bodies. | Stricter |
+| `PartitionHistoryTest`, `RebuiltTableRestoreTest` | They follow a new signature or move a method. | As strict |
