@@ -97,7 +97,7 @@ final class BufferedTransaction implements WriteTransaction {
         this.context = context;
         this.permit = permit;
         dependencies = new CutDependencies(context);
-        reloadKeys = new ReloadKeys(context, dependencies);
+        reloadKeys = new ReloadKeys(context, dependencies, sourceTableIds);
         totalMemory = memory;
         this.memory = memory.createChild();
         memoryBySavepoint.put(0, this.memory);
@@ -501,12 +501,12 @@ final class BufferedTransaction implements WriteTransaction {
                         table.name());
             }
         }
-        RegisteredWrite write = new RegisteredWrites(
-                        context, permit, memory, outcome, sourceTableIds.contains(table.id()))
+        boolean isTableCopied = reloadKeys.isTableCopied(table, options, key);
+        RegisteredWrite write = new RegisteredWrites(context, permit, memory, outcome, isTableCopied)
                 .evaluateCommand(command, options, key, cut, getCoverage(table).digestPrecedingWrites());
         if (write.skipsPrecedingWrites() && hasWrites(table.id())) {
             skippedRows.put(writes.size(), requireNonNull(rowsByTableId.remove(table.id())));
-        } else if (!isWritten(table) && !command.readsTargetRows()) {
+        } else if (!isWritten(table) && command.loadsRows()) {
             write.checkRowsNotDeleted();
         }
         retainedCuts.put(writes.size(), cut);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,10 +114,18 @@ final class CutDependencies {
 
     /** Returns whether a write with a key, of this group or a retried one of an earlier group, has copied {@code table} to another one. */
     boolean hasKeyedReader(TableDefinition table) {
+        return streamReaders(table).anyMatch(entry -> entry.hasKey() || entry.writeIndex() == EARLIER_GROUP_INDEX);
+    }
+
+    /** Like {@link #hasKeyedReader}, but also for a change of existing rows, which another write's key may cover. */
+    boolean hasSkippableReader(TableDefinition table) {
+        return hasKeyedReader(table) || streamReaders(table).anyMatch(Entry::readsTargetRows);
+    }
+
+    private Stream<Entry> streamReaders(TableDefinition table) {
         return entries.stream()
-                .anyMatch(entry -> (entry.hasKey() || entry.writeIndex() == EARLIER_GROUP_INDEX)
-                        && entry.getTable().id() != table.id()
-                        && entry.inputs().readsTable(table));
+                .filter(entry ->
+                        entry.getTable().id() != table.id() && entry.inputs().readsTable(table));
     }
 
     void rollBackTo(int writeIndex) {

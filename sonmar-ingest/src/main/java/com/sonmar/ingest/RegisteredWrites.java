@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.ingest.format.InputFormat;
@@ -25,6 +26,9 @@ record RegisteredWrites(
         TableDefinition table = command.table();
         IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
         WriteOptions.Statement statement = options.statement();
+        if (statement != null && UniqueKeys.isUnique(key)) {
+            checkSameTable(request, table);
+        }
         HashCode statementDigest = statement == null ? null : statement.digest();
         RepeatableSource source;
         KeyRegistration earlier = null;
@@ -51,6 +55,17 @@ record RegisteredWrites(
                 statement == null ? null : Objects.toString(statement.deleteDigest(), null));
         return new RegisteredWrite(
                 context, table, request, source, earlier, precedingChanges, options.catalogVersion(), outcome);
+    }
+
+    /** Throws 0A000 if the key is registered for another table. A retried SQL script may have dropped that one with the stored rows. */
+    private static void checkSameTable(IdempotentRequest request, TableDefinition table) {
+        if (request.findRegistration() instanceof KeyRegistration earlier
+                && earlier.attempt().tableId() instanceof Long tableId
+                && tableId != table.id()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "idempotency key \"%s\" was used for another table than the current \"%s\", and only an upload can follow a replaced table; check the tables, and use a key without that prefix",
+                    request.getClientKey(), table.name());
+        }
     }
 
     private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {

@@ -162,7 +162,15 @@ final class RepeatableStatement implements RepeatableSource {
         } else if (!TargetScan.findScan(StatementRows.getSource(command)).readsOnlyOwnRows()) {
             throw failure;
         }
-        return groupByShard(evaluateCommand(bound, null), layout.shards());
+        Evaluation evaluation = evaluateCommand(bound, null);
+        if (earlier.attempt().followsTruncate()
+                && firstCut != null
+                && firstCut.catalogVersion() < table.truncateVersion()
+                && !evaluation.parts().stream().map(Part::shard).allMatch(layout.shards()::contains)) {
+            // The second load has rows for which the first attempt has no part.
+            throw ReloadKeys.createChangedRowsError(table, request.getClientKey());
+        }
+        return groupByShard(evaluation, layout.shards());
     }
 
     private WriteCommand bindNonce(String attemptId) {

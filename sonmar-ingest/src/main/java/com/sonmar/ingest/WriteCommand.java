@@ -50,6 +50,11 @@ public sealed interface WriteCommand {
                 : !(this instanceof Load);
     }
 
+    /** Returns false for UPDATE and DELETE, which only change existing rows. */
+    default boolean loadsRows() {
+        return this instanceof Insert || this instanceof Load;
+    }
+
     /** Rows in an external format. {@code input} is read to its end, unless it is invalid, and is not closed. */
     record Load(TableDefinition table, InputFormat format, InputStream input) implements WriteCommand {}
 

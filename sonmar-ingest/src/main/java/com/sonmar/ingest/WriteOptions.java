@@ -25,7 +25,7 @@ public record WriteOptions(
      * @param digest the SHA-256 of what the client sent, which identifies a retry even if its plan differs
      * @param version2Text the text whose digest identifies the statement in registrations of format versions 1 and 2
      * @param truncation whether the session has truncated the table before the statement
-     * @param deleteDigest the digest of the session's last DELETE from the table since its last write with a key, or null
+     * @param deleteDigest the digest of the session's last DELETE from the table since its last load with a key, or null
      * @param hasEarlierLayout whether it is a retry that was planned for columns that its target no longer has
      */
     public record Statement(

@@ -347,7 +347,9 @@ final class Transaction {
                     && statement.truncation() == WriteOptions.Truncation.COMMITTED) {
                 reloadMarker = writes.createSavepoint();
             }
-            deleteDigestsByTableId.remove(command.table().id());
+            if (command.loadsRows()) {
+                deleteDigestsByTableId.remove(command.table().id());
+            }
         } else if (command instanceof WriteCommand.Delete && options.statement() != null) {
             deleteDigestsByTableId.put(command.table().id(), options.statement().digest());
         }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
@@ -114,29 +115,43 @@ class KafkaSourceTest extends KafkaFixture {
 
     @Test
     void columnSwapRejectsNoLoadedRecordOfAPendingBatch() throws Exception {
-        createTableAndTopic("narrowed", "id bigint PRIMARY KEY, amount bigint");
-        createSource("narrowed", ", paused = true");
+        narrowColumnOfPendingBatch("narrowed");
+
+        assertThat(queryText("SELECT id FROM narrowed")).isEqualTo("0");
+        assertThat(queryText("SELECT min(kafka_offset) > 0 FROM narrowed_errors"))
+                .isEqualTo("t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the count is stored before the second decoding", withExceptions = AssertionError.class)
+    void rejectedCountIncludesTheRecordsThatAColumnSwapRejects() throws Exception {
+        narrowColumnOfPendingBatch("recounted");
+
+        assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'recounted'"))
+                .isEqualTo(queryText("SELECT count(*) FROM recounted_errors"));
+    }
+
+    /** Completes a partly stored batch of a new source {@code name} after a swap to a type that refuses its values. */
+    private void narrowColumnOfPendingBatch(String name) throws Exception {
+        createTableAndTopic(name, "id bigint PRIMARY KEY, amount bigint");
+        createSource(name, ", paused = true");
         int recordCount = 50;
         broker.sendValues(
-                "narrowed",
+                name,
                 0,
                 IntStream.range(0, recordCount)
                         .mapToObj("{\"id\": %d, \"amount\": 70000}"::formatted)
                         .toArray(String[]::new));
         String address = queryText("SHOW sonmar.metadata_address");
-        Map<String, Object> layout = StoredSources.readLayout(address, "narrowed", false);
+        Map<String, Object> layout = StoredSources.readLayout(address, name, false);
         // Only the shard of the first record gets the batch's sequence.
-        StoredSources.writePendingBatch(address, "narrowed", 1, layout);
+        StoredSources.writePendingBatch(address, name, 1, layout);
         cluster.execute(
-                "ALTER KAFKA SOURCE narrowed SET (paused = true)",
-                "ALTER TABLE narrowed RENAME amount TO old_amount",
-                "ALTER TABLE narrowed ADD amount smallint");
-        StoredSources.writePendingBatch(address, "narrowed", recordCount, layout);
-        cluster.execute("ALTER KAFKA SOURCE narrowed SET (paused = true)");
-
-        assertThat(queryText("SELECT id FROM narrowed")).isEqualTo("0");
-        assertThat(queryText("SELECT min(kafka_offset) > 0 FROM narrowed_errors"))
-                .isEqualTo("t");
+                "ALTER KAFKA SOURCE " + name + " SET (paused = true)",
+                "ALTER TABLE " + name + " RENAME amount TO old_amount",
+                "ALTER TABLE " + name + " ADD amount smallint");
+        StoredSources.writePendingBatch(address, name, recordCount, layout);
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sonmar.testing.SqlClient;
 import java.sql.SQLException;
@@ -133,6 +134,109 @@ class MessageRollbackTest extends TwoSessionFixture {
         second.execute("INSERT INTO source VALUES (7, 70)");
         first.assertFails("0A000", pipeline);
         assertRows("target", "1:1 7:7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DELETE FROM target WHERE n > (SELECT avg(n) FROM target); %s UPDATE target SET n = n + 1 | 1:11
+            SET sonmar.idempotency_key = 'second'; DELETE FROM target WHERE n > (SELECT avg(n) FROM target); %s UPDATE target SET n = n + 1 | 1:11
+            %s UPDATE target SET n = n + 1; INSERT INTO first_copy SELECT 1, sum(n) FROM target | 1:11 2:21
+            INSERT INTO first_copy TABLE target; %s DELETE FROM target WHERE n = 10 | 2:20
+            UPDATE target SET n = n - (SELECT min(n) FROM target); %s INSERT INTO target TABLE source ON CONFLICT (id) DO UPDATE SET n = target.n + 1 | 1:1 2:11
+            """)
+    void retriedReloadThatReadsItsTableRepeatsItsChangeOnce(String statements, String expectedRows)
+            throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int PRIMARY KEY, n bigint)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            first.execute("TRUNCATE target; INSERT INTO target TABLE source;" + statements.formatted(SET_KEY));
+            assertRows("target", expectedRows);
+        }
+    }
+
+    @Test
+    void retriedReloadUpdatesTheNewRowsOfItsSourceOnce() throws SQLException {
+        String update = SET_KEY + "UPDATE target SET n = n + 1";
+        String reload = "TRUNCATE target; INSERT INTO target TABLE source;";
+        first.execute("DELETE FROM source WHERE id = 2");
+        first.execute(reload + update);
+        first.execute("INSERT INTO source SELECT g, 10 FROM generate_series(2, 50) g");
+        first.execute(reload + update);
+        second.execute(update);
+        assertRows("(SELECT n, count(*) FROM target GROUP BY n) counted", "11:50");
+        first.execute(reload);
+        second.execute(update);
+        first.execute(update);
+        assertRows("(SELECT n, count(*) FROM target GROUP BY n) counted", "11:50");
+    }
+
+    @Test
+    void retriedReloadIsRefusedIfItsTimeConditionMatchesRowsOfOtherShards() throws SQLException {
+        String pipeline = "TRUNCATE target; INSERT INTO target TABLE source;" + SET_KEY
+                + "UPDATE target SET n = n + 1 WHERE to_timestamp(n) < now()";
+        first.execute("DELETE FROM source WHERE id = 2");
+        first.execute(pipeline);
+        first.execute(pipeline);
+        assertRows("target", "1:11");
+        first.execute("INSERT INTO source SELECT g, 10 FROM generate_series(2, 50) g");
+        first.assertFails("40003", pipeline);
+    }
+
+    @Test
+    void retriedLoadIsRefusedIfAChangeWithAKeyFollowsTheRepeatedDelete() throws SQLException {
+        String update = "SET sonmar.idempotency_key = 'second'; UPDATE target SET n = 0";
+        String load = SET_KEY + "INSERT INTO target TABLE source";
+        for (String statement : List.of("DELETE FROM target", update, load, "DELETE FROM target", update)) {
+            first.execute(statement);
+        }
+        first.assertFails("0A000", load);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the UPDATE cannot read its first cut", withExceptions = AssertionError.class)
+    void retriedReloadKeepsItsRowsAfterACopyWithAKey() throws SQLException {
+        first.execute("CREATE TABLE first_copy (id int PRIMARY KEY, n bigint)");
+        String pipeline = "TRUNCATE target; INSERT INTO target TABLE source;" + SET_KEY
+                + "INSERT INTO first_copy TABLE target;" + SET_KEY + "UPDATE target SET n = n + 1";
+        first.execute(pipeline);
+        assertThatCode(() -> first.execute(pipeline)).doesNotThrowAnyException();
+        assertRows("target", "1:11 2:21");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VALUES (1, 10), (2, 20) ON CONFLICT DO NOTHING",
+                "TABLE source ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+                "TABLE source ON CONFLICT (id) DO UPDATE SET n = target.n + 1"
+            })
+    void retriedUpsertIsRefusedIfARepeatedDeleteHasRemovedItsRows(String rows) throws SQLException {
+        String upsert = SET_KEY + "INSERT INTO target " + rows;
+        first.execute("DELETE FROM target");
+        first.execute(upsert);
+        first.execute(upsert);
+        assertRows("target", "1:10 2:20");
+        first.execute("DELETE FROM target");
+        first.assertFails("0A000", upsert);
+    }
+
+    @Test
+    void retriedUpsertSucceedsIfARepeatedDeleteHasKeptItsRows() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.execute("DELETE FROM target WHERE id = 9");
+            first.execute(SET_KEY + "INSERT INTO target TABLE source ON CONFLICT (id) DO UPDATE SET n = target.n + 1");
+            assertRows("target", "1:6 2:20");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keyed, PRIMARY KEY", "append_only, NOT NULL"})
+    void retriedRebuildWithAUniqueKeyKeepsItsTable(String keyName, String constraint) throws SQLException {
+        String rebuild = "BEGIN; DROP TABLE target; CREATE TABLE target (id int " + constraint + ");"
+                + "SET sonmar.idempotency_key = 'sonmar-unique:" + keyName
+                + "'; INSERT INTO target VALUES (1), (2); COMMIT";
+        client.execute(rebuild);
+        client.assertFails("0A000", rebuild);
+        assertRows("target", "1 2");
     }
 
     @Test
