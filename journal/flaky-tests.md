@@ -57,3 +57,9 @@ From the code, two threads of a new node can both write markers, and only one se
 
 `SystemScenarioTest.commitWithALostReplyIsNotRepeatedAfterAnImport` failed in one build, and passed alone and on about 800 other seeds. The import's error was not recorded.
 The probable cause is that both test JVMs wrote the same import files on first use, so one could rewrite a file that the other was importing. A file is now written once, under a lock.
+
+## A removed rule went unnoticed
+
+`SafetyRuleTest` removes the check of a commit against the head, and expects that same scenario to count rows twice. After unrelated changes it did not on the scenario's seed, although it did on 11 of 12 seeds.
+The scenario cut the tiering node's link for 10 s with a session timeout of 12 s, which probably ended the lease before the commit could be repeated. With a session timeout of 30 s and the same fault and seed,
+the missing rule is noticed, as it is on all of 30 seeds.

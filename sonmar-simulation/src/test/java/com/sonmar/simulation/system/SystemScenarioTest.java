@@ -94,7 +94,8 @@ class SystemScenarioTest {
 
     @Test
     void commitWithALostReplyIsNotRepeatedAfterAnImport() {
-        runScenario(Map.of("metadata.session-timeout", "12s", "metadata.request-timeout", "1s"), () -> {
+        // The session must outlast the cut link, or the task loses its lease and cannot repeat the commit.
+        runScenario(Map.of("metadata.session-timeout", "30s", "metadata.request-timeout", "1s"), () -> {
             insertRows(EVENTS, 1, 2, 3);
             HeldRequest commit = triggers.holdNextRequest(LEASED_COMMIT);
             CompletableFuture<Boolean> call = startProcedure("tier", EVENTS);
