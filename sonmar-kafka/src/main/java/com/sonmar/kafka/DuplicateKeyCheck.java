@@ -43,12 +43,11 @@ final class DuplicateKeyCheck {
             return create.isKeyUpdate() || delete.isKeyUpdate();
         }
 
-        /** A plain insert may follow an unseen TRUNCATE, and a blocking snapshot can read a row that is created after its position. */
+        /** A plain insert may follow an unseen TRUNCATE. */
         boolean followsExistingRow() {
             return isKeyUpdate()
                     && previous != null
                     && !previous.removesRow()
-                    && (previous.kind() != RowChange.Kind.SNAPSHOT_READ || previous.isInitialRead())
                     && hasAscendingPositions(previous, create);
         }
     }
@@ -81,7 +80,8 @@ final class DuplicateKeyCheck {
         snapshotPosition = change.isInitialRead() ? change.position() : null;
         rangeStart = change.offset();
         KeyScan scan = scansByKey.get(change.keyHash());
-        if (scan == null) {
+        // A later snapshot can read a row that is created after its position, so the key's event before it decides.
+        if (scan == null || (change.kind() == RowChange.Kind.SNAPSHOT_READ && !change.isInitialRead())) {
             return;
         }
         RowChange next = scan.next;

@@ -147,6 +147,35 @@ class DebeziumSnapshotTest extends KafkaFixture {
         assertThat(queryText("TABLE ahead")).isEqualTo("1 40");
     }
 
+    /** A transaction moves another row to key 1, and then deletes the key's first row. */
+    @ParameterizedTest
+    @ValueSource(strings = {"last", "incremental"})
+    void aLaterReadHidesNoDeferrableKey(String snapshot) throws Exception {
+        createObjects("deferrable_" + snapshot, 1);
+        addRecord(0, createEvent("r", 1, "last", null, 10));
+        addRecord(0, createEvent("r", 1, snapshot, 20, 20));
+        addRecord(0, createEvent("c", 1, null, 25, 30));
+        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
+        addRecord(0, createEvent("d", 1, null, 25, 31));
+
+        assertThat(loadRecords()).containsIgnoringCase("deferrable");
+        assertThat(queryText("TABLE " + name)).isEqualTo("1 30");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the check does not compare the connectors' names", withExceptions = AssertionError.class)
+    void theSnapshotOfASecondConnectorIsNoError() throws Exception {
+        createObjects("two_connectors", 1);
+        for (int id = 1; id <= 2; id++) {
+            runId = "run-" + id;
+            ObjectNode read = createEvent("r", id, "last", null, 10 * id);
+            read.withObjectProperty("source").put("name", "connector-" + id);
+            addRecord(0, read);
+        }
+
+        assertThat(loadRecords()).isEqualTo("null");
+    }
+
     /** The events are those of a blocking snapshot that was repeated. */
     @Test
     @ExpectedToFail(value = "only PostgreSQL's events have a sequence", withExceptions = AssertionError.class)
