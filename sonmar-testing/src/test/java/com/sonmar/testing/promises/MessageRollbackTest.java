@@ -220,6 +220,21 @@ class MessageRollbackTest extends TwoSessionFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "any missing row is attributed to the repeated DELETE",
+            withExceptions = AssertionError.class)
+    void retriedUpsertSucceedsIfALaterStatementHasDeletedItsRow() throws SQLException {
+        String purge = "DELETE FROM target WHERE id = 9";
+        String upsert = SET_KEY + "INSERT INTO target TABLE source ON CONFLICT (id) DO UPDATE SET n = target.n + 1";
+        String delete = "SET sonmar.idempotency_key = 'second'; DELETE FROM target WHERE id = 2";
+        for (String statement : List.of(purge, upsert, delete, purge)) {
+            first.execute(statement);
+        }
+        assertThatCode(() -> first.execute(upsert)).doesNotThrowAnyException();
+        assertRows("target", "1:6");
+    }
+
+    @Test
     void retriedUpsertSucceedsIfARepeatedDeleteHasKeptItsRows() throws SQLException {
         for (int attempt = 0; attempt < 2; attempt++) {
             first.execute("DELETE FROM target WHERE id = 9");
