@@ -12,3 +12,4 @@
 - **Cost:** One more lookup for an `UPDATE` or `DELETE` with a key on a table that was ever truncated. Its retry has new values of `now()` and `random()`.
 - **Test:** `MessageRollbackTest.retriedReloadThatReadsItsTableRepeatsItsChangeOnce`, `retriedReloadUpdatesTheNewRowsOfItsSourceOnce` and `retriedReloadIsRefusedIfItsTimeConditionMatchesRowsOfOtherShards`.
   `retriedReloadKeepsItsRowsAfterACopyWithAKey` is expected to fail.
+- **Cost to an open bug:** A retry of `TRUNCATE`, a load, a copy with a key and a `DELETE` with a key, in separate messages, now deletes all reloaded rows that the first copy lacks. A tester saw 7 of 7, against 2 before.

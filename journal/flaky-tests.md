@@ -63,3 +63,8 @@ The probable cause is that both test JVMs wrote the same import files on first u
 `SafetyRuleTest` removes the check of a commit against the head, and expects that same scenario to count rows twice. After unrelated changes it did not on the scenario's seed, although it did on 11 of 12 seeds.
 The scenario cut the tiering node's link for 10 s with a session timeout of 12 s, which probably ended the lease before the commit could be repeated. With a session timeout of 30 s and the same fault and seed,
 the missing rule is noticed, as it is on all of 30 seeds.
+A model that did not write the change read it, and judged it as strict as before.
+
+## `ChaosTest` on an overloaded machine
+
+At 3b55c64e it broke three progress limits and no safety check, while over ten other clusters and two builds shared its 32 cores. Its cluster needed over two minutes before the first fault. The test is unchanged.

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.schema.CopiedTableGuard;
@@ -10,6 +9,7 @@ import com.sonmar.ingest.WriteTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
@@ -98,8 +98,12 @@ final class CommitOrder {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
-        Set<Long> readTableIds = Sets.union(
-                readTargetIds, removals.mergeInto(reads.findReads(_ -> true)).keySet());
+        Set<Long> readTableIds = new HashSet<>(readTargetIds);
+        readTableIds.addAll(reads.findReads(_ -> true).keySet());
+        // A column that is dropped under a removal's lock counts as copied, and would refuse the table's own load.
+        removals.mergeInto(Map.of()).keySet().stream()
+                .filter(tableId -> schemaChanges.dropsAnyColumn(tableId::equals))
+                .forEach(readTableIds::add);
         LongUnaryOperator ownRowCounts = countOwnRows(writes);
         schemaChanges.checkChanges();
         writes.allowRenames(schemaChanges.listRenamedTableIds());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.gateway.WireClient;
 import com.sonmar.union.Cut;
@@ -95,6 +96,19 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", "2:20");
 
         first.execute(reload + "DROP TABLE first_copy; COMMIT");
+        assertRows("target", "1:10");
+    }
+
+    /** A load between the two would be stored under the second table's lock, which a waiting writer can remove. */
+    @Test
+    void reloadOfTwoTablesTruncatesBothAtOnce() throws SQLException {
+        first.execute("BEGIN; TRUNCATE source; INSERT INTO source VALUES (2, 20); TRUNCATE target;" + LOAD + "COMMIT");
+        CatalogStore store = database.node.metadata().getCatalogStore();
+        long sourceVersion = store.readLatest().getTable("source").definition().truncateVersion();
+        long targetVersion = store.readLatest().getTable("target").definition().truncateVersion();
+        // Each edit has its own version, and separate changes would have the removal of a lock between them.
+        assertThat(targetVersion).isEqualTo(sourceVersion + 1);
+        assertRows("source", "2:20");
         assertRows("target", "1:10");
     }
 
