@@ -16,10 +16,10 @@ including edits of tests that were added in between. A verdict comes from readin
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `PartialFaultTest`, hung read | It waits 35 s instead of 15 s. | The product's new timeout went from 10 s to 30 s, because [10 s failed an older fault test](bug-hung-disk-read-keeps-log-leader.md). The margin is still 5 s, and no promise names a time. |
+| `PartialFaultTest`, hung read | It waits 35 s instead of 15 s. | The product's new timeout went from 10 s to 30 s, because [10 s failed an older fault test](bugs/hung-disk-read-keeps-log-leader.md). The margin is still 5 s, and no promise names a time. |
 | Seven open-bug scripts of faults and configuration | Replaced by `PartialFaultTest`, `TieringRecoveryTest` and `EnsembleRecoveryTest`. | Each trigger has a test, and those of the log assert more. They use simulated or in-process faults, so these cases no longer meet a real firewall or full file system in CI. The tiering test allows 180 s where its script allowed 130 s, and has two faulty nodes. |
 | `documented-panels-not-incremental.sh` | Replaced by `RefreshCostTest` and `IdleViewTest`. | As strict for two panels. The idle panel during retention has only component tests. The first of them passed while the script failed, so `ContentChangeTest` was added. |
-| `schema-changes.sql` | A stored quotient is compared through `trim_scale`. | The value is still exact, but its text differs from PostgreSQL's. That is a [documented cost](bug-iceberg-numeric-is-string.md), and `DerivedNumericTest` checks the scale. |
+| `schema-changes.sql` | A stored quotient is compared through `trim_scale`. | The value is still exact, but its text differs from PostgreSQL's. That is a [documented cost](bugs/iceberg-numeric-is-string.md), and `DerivedNumericTest` checks the scale. |
 | `ExpressionCompilerTest.keepsEpochBucketsOnLongs` | The epoch itself is exempt. | Far dates need 19 digits. The quotient and the product must still be longs, but no test checks that the division takes its vectorized path. |
 | `CompleteResultTest`, interrupted `FETCH` | It accepts a closed cursor or the next row. | Neither skips a row. A suspended `FETCH` now finishes, so the earlier trigger is gone; a new test checks that position exactly. |
 | `TransactionHistoryTest` | A retry may be refused with `0A000`. | Only a retry with a write without a key before a keyed write of the same row, since `697b097d`. Its other edits are stricter: an unknown write has an end, and no retry may store a row again. |
@@ -28,7 +28,7 @@ including edits of tests that were added in between. A verdict comes from readin
 
 | Test | Reason |
 | --- | --- |
-| `SafetyRuleTest`'s fsync rule, `LateAcknowledgementTest` | In a run without the rule, 12 of 20 seeds sealed below an entry that the old leader then acknowledged. With it, none did, and no acknowledgement followed the seal, so the removed assertion of one cannot hold. The random log simulation keeps its seeds and faults, but [no longer reaches this case](bug-log-disks-are-not-scrubbed.md). |
+| `SafetyRuleTest`'s fsync rule, `LateAcknowledgementTest` | In a run without the rule, 12 of 20 seeds sealed below an entry that the old leader then acknowledged. With it, none did, and no acknowledgement followed the seal, so the removed assertion of one cannot hold. The random log simulation keeps its seeds and faults, but [no longer reaches this case](bugs/log-disks-are-not-scrubbed.md). |
 | `LogScenarioTest` (`1ec180f6`) | It checks the request with the lowest position instead of the first reply. The seed, the times and the assertion are unchanged. |
 | `ClusterClockTest` | The stub fails a new RPC method, which `ClockConfirmationTest` covers. No assertion changed. |
 | `StoreOwnershipTest` | It deletes a marker that the record names, instead of any listed one. No assertion changed. |
@@ -73,7 +73,7 @@ A model that wrote none of these changes read their removed and changed test lin
 | --- | --- | --- |
 | `ViewHeapTest` | `affa2fa6` turned its skip into a failure, and removed its limit of 50 s. `b6d0fb05` raised the timeouts for workers and sessions from 1.5 s and 8 s to 1 min and 2 min. | It no longer shows that the panels succeed at the defaults. It failed without the fix. With the defaults it passed 3 of 3 runs, so the need is not shown, but three runs do not exclude a flaky test. |
 | `LogReplyHeapTest` | `44e97112` turned its skips into failures, and raised two timeouts to 5 min. | The workload and heaps are unchanged. Both cases failed without the fix, with `OutOfMemoryError`. With the default timeouts, 1 of 2 runs of the first case failed with an unavailable shard, so success at the defaults is not established. |
-| `MessageRollbackTest`, `DestructiveRetryTest` | `189c7f27` [undid a fix](bug-failed-message-keeps-truncate.md). It removed 20 cases of a failed message and one of `ROLLBACK`, and the pipeline runs of three retries. | The bugs are open again, with known issues and four new expected failures. The removed cases are in `42fd0c1f`. |
+| `MessageRollbackTest`, `DestructiveRetryTest` | `189c7f27` [undid a fix](bugs/failed-message-keeps-truncate.md). It removed 20 cases of a failed message and one of `ROLLBACK`, and the pipeline runs of three retries. | The bugs are open again, with known issues and four new expected failures. The removed cases are in `42fd0c1f`. |
 | `CatalogGrowthTest` | `3047dc00` removed the expected failure that a version is small. | Versions are still large. The new tests check a refusal at a bound instead. |
 | `DerivedNumericTest` | A stored quotient need not be an Iceberg decimal. | That is a known issue with an expected failure. Values that were refused must now be exact, and `schema-changes.sql` compares the text again. The case `round(x, count(*)::int)` is gone. |
 
@@ -98,7 +98,7 @@ Two models that did not write these changes read them, and ran nothing.
 | `LargeQueryTest.wideValuesKillNoNode` | Two aggregates with long arguments gave `53200`, and are now split. They run on 9,000 and 600 rows instead of the whole table, and must be right. | It was weaker, with no full-size case. Now `wideValuesInEveryRowKillNoNode` runs both original statements until a timeout, and `aggregatesWideValuesOverTheWholeTable` checks whole-table results. |
 | `AggregateHeapTest` | The subquery case ended the gateway in a full run, so it is an open bug again. | Weaker. It now checks the outcomes before it is skipped. |
 | `WriteReevaluationTest` | Two cases changed the isolation level after a write, which is now `25001` as in PostgreSQL. They expect that, and unchanged rows. | As strict |
-| `ReevaluatedScanTest` | One case failed by chance on [an open bug](bug-uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | Narrower alone; the bounds are unchanged. |
+| `ReevaluatedScanTest` | One case failed by chance on [an open bug](bugs/uncorrelated-part-shares-random.md). It now reads the outer row twice, and an expected failure shows the bug. | Narrower alone; the bounds are unchanged. |
 
 ## Wide values: `3b68c886` and `88bfdd3d`
 
@@ -122,9 +122,9 @@ A model that wrote none of these changes read their removed and changed test lin
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `ReusedNameTest` | `9124df9c` replaced two tests that a write completes in a rotated table. It must now fail with `55006`. | Less strict on success, and kept: completing there [lost rows](bug-started-write-escapes-name-guard.md). The retry must add no row, but the first attempt may leave any 1 to 99 of 100. |
-| `DebeziumFidelityTest` | `621fc043` made the read of the case `equal_rows` that of an initial snapshot. It had a previous commit, as a blocking snapshot's read has. | Less strict, and kept. The assertions are unchanged, but after a blocking snapshot the source no longer detects two equal rows with one key, since that [gave false reports](bug-debezium-restarted-snapshot-keeps-deleted-rows.md). The known issue of `DEFERRABLE` keys includes it. |
-| `ReevaluatedScanTest`, `LateralRandomTest` | `eb214ccf` [undid a fix](bug-exists-redraws-random-sample.md), and made that fix's cases expected failures. | As strict as at `558f4a60`. Each runs its cases in one loop, so those after the first failure do not run. |
+| `ReusedNameTest` | `9124df9c` replaced two tests that a write completes in a rotated table. It must now fail with `55006`. | Less strict on success, and kept: completing there [lost rows](bugs/started-write-escapes-name-guard.md). The retry must add no row, but the first attempt may leave any 1 to 99 of 100. |
+| `DebeziumFidelityTest` | `621fc043` made the read of the case `equal_rows` that of an initial snapshot. It had a previous commit, as a blocking snapshot's read has. | Less strict, and kept. The assertions are unchanged, but after a blocking snapshot the source no longer detects two equal rows with one key, since that [gave false reports](bugs/debezium-restarted-snapshot-keeps-deleted-rows.md). The known issue of `DEFERRABLE` keys includes it. |
+| `ReevaluatedScanTest`, `LateralRandomTest` | `eb214ccf` [undid a fix](bugs/exists-redraws-random-sample.md), and made that fix's cases expected failures. | As strict as at `558f4a60`. Each runs its cases in one loop, so those after the first failure do not run. |
 | `AggregateHeapTest` | The subquery case is no longer skipped after `OutOfMemoryError`. | Stricter |
 | `ConcurrentMessageTest` | The reload in a block lost its expected-failure mark, and must give `40001` and keep both rows. | Stricter |
 | `DestructiveRetryTest`, `FirstBackupRestoreTest`, `MessageRollbackTest`, `RenameCommitTest` | Five tests lost their marks, with unchanged bodies. | Stricter |

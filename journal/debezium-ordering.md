@@ -50,5 +50,5 @@ For an unchanged large `float8[]`, `numeric[]`, `smallint[]`, `timestamptz[]` or
 
 ## Since then
 
-Timestamps no longer decide the order, and the gaps above are closed or reported. See [positions](bug-debezium-order-across-partition-move.md),
-[transaction markers](bug-debezium-marker-stops-source.md), [former partitions](bug-debezium-record-outlives-tombstone.md) and [NULLs](bug-debezium-null-replaces-value.md).
+Timestamps no longer decide the order, and the gaps above are closed or reported. See [positions](bugs/debezium-order-across-partition-move.md),
+[transaction markers](bugs/debezium-marker-stops-source.md), [former partitions](bugs/debezium-record-outlives-tombstone.md) and [NULLs](bugs/debezium-null-replaces-value.md).

@@ -24,7 +24,7 @@ by its parts or its plan, which depend on the table's definition and on the exec
 
 None of these was measured.
 
-- Every write with a key looks up a [shortcut](bug-released-key-expires-early.md), beside its evaluation.
+- Every write with a key looks up a [shortcut](bugs/released-key-expires-early.md), beside its evaluation.
 - A load with a key hashes its raw input with SHA-256.
 - A registration of 16 parts grows by about 180 bytes, estimated from its fields.
 - A statement with a cut has one more round trip, the lookup, and one less fsynced append, since it no longer records its completion.

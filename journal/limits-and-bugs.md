@@ -8,7 +8,7 @@ The developer, which is a model, compared each recorded problem that has no `bug
 | --- | --- | --- |
 | A large query's start delays panels | Under load, queries may slow down or fail explicitly. The latency is a missed target. | [Performance](../docs/performance.md) |
 | Ingest falls to 65 to 70% of its capacity under overload | Excess writes wait or are refused, as promised. 80% is a target. | [Performance](../docs/performance.md) |
-| Panels fail when a node is lost or returns at 3M changes a second | They fail explicitly. Not to recover would be a bug; its [causes at a small load](bug-unused-segment-stores-evict-window.md) are fixed. | README, under Limits |
+| Panels fail when a node is lost or returns at 3M changes a second | They fail explicitly. Not to recover would be a bug; its [causes at a small load](bugs/unused-segment-stores-evict-window.md) are fixed. | README, under Limits |
 | Two late replies of an overloaded worker, over `query.retry-timeout` apart, fail a query | That timeout counts from the first failure, and the error is explicit. | [Settings](../docs/settings.md) |
 | An HTTP query cannot be canceled by another session | It ends when its client disconnects. | [Monitoring](../docs/monitoring.md) |
 | A dead node leaves `sonmar.nodes` | The table lists members. The alert rules report missing nodes. | [Monitoring](../docs/monitoring.md) |

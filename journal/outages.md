@@ -19,7 +19,7 @@ It also loads a new column's files at once, instead of within a minute.
 Windows would have run out too, after 30 s, once their middle was evicted. Raising that lookahead for every bound would load rows beside each of a holiday calendar's fixed
 bounds, so only a bound that has moved gets 90 s. It is a separate load, so that a refusal for lack of memory leaves the 30 s. Its memory at full scale was not measured.
 
-These still needed the store; [the second has since been fixed](bug-panels-fail-in-store-outage.md):
+These still needed the store; [the second has since been fixed](bugs/panels-fail-in-store-outage.md):
 
 - A key lookup is a scan at the gateway's snapshot. It fails if that snapshot was committed just before the outage, and no worker had read its files.
 - A keyed panel with a new column makes every later change of the table need that column's files, also for the other panels.

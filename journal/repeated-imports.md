@@ -31,4 +31,4 @@ Loading rows that the retention still excludes would make them visible until its
   `__HIVE_DEFAULT_PARTITION__`. DuckDB percent-encodes the name, and Arrow does not.
 - 345,000 rows that Spark 4.1 wrote in its legacy calendar, from the year 1 on in six time zones, were compared with what Spark
   reads back. Five zones agree in every row. In Asia/Manila, times before 1900 differ by 8 seconds, probably because Spark ships
-  offsets from an older time zone database than the JDK's. That was [confirmed and fixed](bug-import-shifts-spark-times.md).
+  offsets from an older time zone database than the JDK's. That was [confirmed and fixed](bugs/import-shifts-spark-times.md).

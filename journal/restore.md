@@ -40,4 +40,4 @@ None of the rejected options was built.
 - From the bucket alone, a busy Kafka source cannot continue exactly once. Snapshots and segments end inside a batch and keep no
   sequence numbers. The restore leaves such a source without offsets.
 - If the metadata is lost between a seal and the first background copy of its record, the old epoch's uncommitted tail is kept.
-  Its writers [get an unknown outcome](bug-restore-commits-refused-write.md).
+  Its writers [get an unknown outcome](bugs/restore-commits-refused-write.md).

@@ -52,4 +52,4 @@ One thread, batches of 8,192 rows in cache, three intervals of 0.3 s after one o
 - `date_part` is not `extract` cast to a double. PostgreSQL adds the fields in floating point, and the last digit can differ.
 - `round(x, n)` limits `n` to 16,383, not to 2,000.
 - A call with a NULL constant must fold to NULL before its other constant arguments are validated.
-- `right(text, -2147483648)` returns the whole string in PostgreSQL, by an integer overflow. [Sonmar does the same](bug-right-of-lowest-integer.md).
+- `right(text, -2147483648)` returns the whole string in PostgreSQL, by an integer overflow. [Sonmar does the same](bugs/right-of-lowest-integer.md).

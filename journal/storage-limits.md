@@ -13,7 +13,7 @@ Models raised them from the code.
 
 ## One metadata node is lost, and another restarts
 
-Waiting is the only safe behavior, [as in the log](bug-two-restarted-log-nodes-wait.md). A is unreachable, B has restarted and C runs. Two histories give B and C the same state:
+Waiting is the only safe behavior, [as in the log](bugs/two-restarted-log-nodes-wait.md). A is unreachable, B has restarted and C runs. Two histories give B and C the same state:
 
 1. Nothing was committed after C's last transaction.
 2. A and B committed a write without C, in a new epoch if C led, and B has returned with an older copy of its disk.
@@ -26,5 +26,5 @@ Starting A with an empty disk declares that A is the damaged one, and ends the w
 | Bug | Why it is open | Test |
 | --- | --- | --- |
 | The metadata leader has diverged | Followers compare their digests with the leader's, so each takes itself for the damaged one. Comparing digests at the start helps only if all three zxids are equal. After such a leader has committed, each side may hold writes that the other lacks, so no database is discarded. | `EnsembleDivergenceTest.leaderWithADivergedSnapshotRepairsItself` |
-| A busy Kafka source after a restore from the bucket alone | [It needs each stream's sequence numbers in the archive](bug-restore-loses-offsets-of-idle-source.md). | `KafkaBucketRestoreTest` |
+| A busy Kafka source after a restore from the bucket alone | [It needs each stream's sequence numbers in the archive](bugs/restore-loses-offsets-of-idle-source.md). | `KafkaBucketRestoreTest` |
 | Key indexes fill disks | [It needs a stored index](key-locator.md#not-built). Ascending keys do not help a scan: after 100 new keys, `count(*)` on 500,000 archived rows took 14.5 MB on the workers with either kind. | `KeyIndexSizeTest` |

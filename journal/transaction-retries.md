@@ -31,7 +31,7 @@ Evaluating the other writes at the first attempt's cut was rejected: a second co
 Four patches tried to prove particular retries with `TRUNCATE`, `DROP TABLE` or `DROP COLUMN` harmless, and each proof had a gap: a work table, an empty result, a renamed column.
 A retried copy with such DDL is now refused, unless it only reloads its target. The cost is that harmless retries are refused too, so the error tells whether the write is complete.
 
-`DestructiveRetryGuard` checks each commit. A message [commits its DDL statement by statement](bug-failed-message-keeps-truncate.md), so `MessageRetryCheck` also looks up its keys before the first one runs. Separate messages and pipelines
+`DestructiveRetryGuard` checks each commit. A message [commits its DDL statement by statement](bugs/failed-message-keeps-truncate.md), so `MessageRetryCheck` also looks up its keys before the first one runs. Separate messages and pipelines
 show a key only after their earlier DDL has committed. If that has truncated the copy's target, a refusal would leave it empty, so the copy runs under `CopiedTableGuard`.
 
 ## What cannot be told apart
@@ -61,13 +61,13 @@ show a key only after their earlier DDL has committed. If that has truncated the
 | A cancel reports `57014` for a statement whose group stores it | The wait now reports `40003` whenever it is interrupted. `StatementCombinerTest` fails without that. |
 | The catalog's `WriteLock` has no new metadata version | Kept: an upgrade stops all nodes, and earlier values are read unchanged. |
 | `CREATE TABLE AS` leaves the key set; NULL and `null` have one digest; a retry records "unknown"; concurrent statements share `random()` | All four are gone; all but the third were run on a cluster: `WriteStatements` takes the key, `StatementDigests` marks NULL, no outcome is recorded, and each statement has a nonce. |
-| A JDBC result with a fetch size after an error and `ROLLBACK TO` | Reproduced, and [fixed](bug-rollback-to-savepoint-closes-wrong-portals.md). |
+| A JDBC result with a fetch size after an error and `ROLLBACK TO` | Reproduced, and [fixed](bugs/rollback-to-savepoint-closes-wrong-portals.md). |
 | `gen_random_uuid()` in `WITH ... VALUES` and `CREATE TABLE AS VALUES`; `random()` in `DO UPDATE ... WHERE` | Run: each row has its own value. The last is refused as not supported. |
 | `ON CONFLICT` over a buffered row that another session deletes or changes; a copy and `TRUNCATE` beside a writer | Run: `40001`. |
 | A key after `22012` or `57014`; a retry with `pg_backend_pid()`, or with another comment | Run: the first two are new writes at a new cut, and the others are applied once. |
-| A query between a work table's fill and its copy | Reproduced, and [fixed](bug-query-hides-work-table-from-retry.md). |
-| A partial load whose column was copied and dropped | Reproduced, and [open](bug-interrupted-load-of-dropped-column.md). |
-| A skipped statement reports the current row count | Reproduced, and [fixed outside a block](bug-skipped-statement-reports-current-count.md). |
+| A query between a work table's fill and its copy | Reproduced, and [fixed](bugs/query-hides-work-table-from-retry.md). |
+| A partial load whose column was copied and dropped | Reproduced, and [open](bugs/interrupted-load-of-dropped-column.md). |
+| A skipped statement reports the current row count | Reproduced, and [fixed outside a block](bugs/skipped-statement-reports-current-count.md). |
 | A failed message with `EXECUTE`, or with 270,000 statements | Run: nothing is stored. On a small heap the second is refused with `53200`. |
 
 ## Costs

@@ -30,4 +30,4 @@ The transaction that ends a session lists its ephemeral nodes, and a server writ
 
 ## Catalog versions
 
-Each archive commit stores its table's whole entry, so the tree grows with columns times retained versions, [up to a limit](bug-catalog-versions-fill-metadata-heap.md).
+Each archive commit stores its table's whole entry, so the tree grows with columns times retained versions, [up to a limit](bugs/catalog-versions-fill-metadata-heap.md).

@@ -28,7 +28,7 @@ final class JvmOptions {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
-            // With this estimate, C2 removes locks of shared objects. See journal/bug-compiler-removes-locks.md.
+            // With this estimate, C2 removes locks of shared objects. See journal/bugs/compiler-removes-locks.md.
             "-XX:-EstimateArgEscape",
             System.getProperty("os.name").equals("Linux") ? "-XX:+UseTransparentHugePages" : "-XX:-UseLargePages",
             // SpillableMemory requests collections to free off-heap segments.
