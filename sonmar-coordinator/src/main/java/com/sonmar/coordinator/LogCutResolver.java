@@ -303,11 +303,11 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     /** Returns null after repairing a difference between the catalog and the barriers; the caller starts over. */
     private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned, CutRound round, Runnable closeListener) {
         Catalog catalog = pinned.catalog();
-        if (round.getMaxBarrierVersion() > catalog.getContentVersion()) {
-            adoptAtLeast(round.getMaxBarrierVersion());
+        if (round.barrierVersion() > catalog.getContentVersion()) {
+            adoptAtLeast(round.barrierVersion());
             return null;
         }
-        if (round.getMinBarrierVersion() < catalog.getContentVersion()) {
+        if (round.barrierVersion() < catalog.getContentVersion()) {
             publish(catalog.getVersion());
             return null;
         }

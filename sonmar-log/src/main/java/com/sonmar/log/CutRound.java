@@ -1,20 +1,11 @@
 package com.sonmar.log;
 
-import java.util.Collections;
 import java.util.List;
 
 /**
- * The result of a cut round, indexed by shard.
+ * The result of a cut round: the commit shard's last committed record.
  *
- * @param positions each shard's committed end
- * @param barrierVersions the highest barrier version before each of those ends, or 0 if there is none
+ * @param positions each data shard's end
+ * @param barrierVersion the version of the last barrier, or 0 if there is none
  */
-public record CutRound(List<Long> positions, List<Long> barrierVersions, TableVersions tableVersions) {
-    public long getMaxBarrierVersion() {
-        return Collections.max(barrierVersions);
-    }
-
-    public long getMinBarrierVersion() {
-        return Collections.min(barrierVersions);
-    }
-}
+public record CutRound(List<Long> positions, long barrierVersion, TableVersions tableVersions) {}

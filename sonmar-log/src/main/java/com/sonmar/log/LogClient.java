@@ -1,11 +1,14 @@
 package com.sonmar.log;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The replicated log. Payloads are opaque. Each shard has dense positions from 0, and every end is exclusive.
+ * The replicated log. Payloads are opaque. Writers stage parts in the data shards, and one commit shard gives the parts of each
+ * commit their positions. Each data shard has dense positions from 0, and every end is exclusive.
  *
  * <p>Methods are thread-safe and do not block. They find the shard's leader and retry until a timeout. Futures may
  * complete on the client's own thread, so callbacks must not block.
@@ -14,32 +17,50 @@ public interface LogClient extends LogReader {
     /** The largest payload of one entry. */
     int MAX_PAYLOAD_BYTES = 16 << 20;
 
-    /**
-     * Appends one entry at most once. The future never fails: the result tells the three outcomes apart. Concurrent
-     * appends may commit in any order, so a caller that needs an order waits for each result.
-     */
-    CompletableFuture<AppendResult> append(AppendRequest request);
+    /** Stores a part on two replicas, where no reader sees it. After a failure, which is a {@code SonmarException}, it can be staged again. */
+    CompletableFuture<StagedPart> stagePart(LogPart part);
 
     /**
-     * Commits {@code registration} under {@code idempotencyKey} unless the key has one already, and returns the first
-     * registration. It is remembered for at least an hour.
+     * Commits a request at most once. The future never fails: the result tells the outcomes apart. Concurrent requests may commit
+     * in any order.
      */
-    CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
+    CompletableFuture<CommitResult> commit(CommitRequest request);
 
-    /** Returns the committed registration of {@code idempotencyKey}, and writes nothing. A deposed leader may miss it. */
+    /** Returns the outcomes of those {@code idempotencyKeys} that have committed, and writes nothing. A deposed leader may miss one. */
+    CompletableFuture<Map<String, byte[]>> findOutcomes(List<String> idempotencyKeys);
+
+    /** Commits a barrier of {@code catalogVersion} unless the last one has that version or a higher one, and returns the last one. */
+    CompletableFuture<Barrier> writeBarrier(long catalogVersion);
+
+    /** Runs a cut round that also returns all registers. */
+    CompletableFuture<LogState> readState();
+
+    /** Returns a register as of a fresh cut. */
+    CompletableFuture<Optional<LogRegister>> readRegister(String name);
+
+    /**
+     * Returns the first untrimmed commit record that reaches {@code minPositions} in every shard. Those positions are at most a
+     * fresh cut's.
+     */
+    CompletableFuture<CutPositions> findCut(List<Long> minPositions);
+
+    /** Discards the entries and commit records before the cut with {@code cutPositions}, and the parts that no later record can list. */
+    CompletableFuture<Void> trim(List<Long> cutPositions);
+
+    /** Returns whether the data shards may still have idempotency keys of a release without a commit shard. It does not block. */
+    boolean mayHaveLegacyKeys();
+
+    /** Returns what a release without a commit shard has registered for {@code idempotencyKey}. */
     CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey);
 
-    /** Returns the row count of {@code part} if it is committed, and writes nothing. A deposed leader may miss it. */
+    /** Returns the row count of {@code part} if a release without a commit shard has committed it. */
     CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part);
 
-    /** Completes when every shard has committed a barrier of {@code catalogVersion} or higher. It is idempotent. */
-    CompletableFuture<Void> writeBarrier(long catalogVersion);
+    /** To be deleted with its last caller. */
+    CompletableFuture<AppendResult> append(AppendRequest request);
 
-    /**
-     * Discards the data entries of {@code shard} before {@code position}, which is at most the shard's committed end.
-     * It may append control entries, which keep the deduplication state of the discarded ones.
-     */
-    CompletableFuture<Void> trim(int shard, long position);
+    /** To be deleted with its last caller. */
+    CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
 
     /** Returns the first position of {@code shard} that is not trimmed. */
     CompletableFuture<Long> readTrimPosition(int shard);

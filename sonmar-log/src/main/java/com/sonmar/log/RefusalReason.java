@@ -2,12 +2,16 @@ package com.sonmar.log;
 
 import com.sonmar.common.error.SqlState;
 
-/** Why an append was definitely not written. */
+/** Why a commit was definitely not written. */
 public enum RefusalReason {
     /** The request's catalog version is below the shard's barrier version. */
     STALE_CATALOG(SqlState.SERIALIZATION_FAILURE),
     /** The condition of a conditional append does not hold. */
     CONFLICT(SqlState.SERIALIZATION_FAILURE),
+    /** A register's stored version is not the one before the request's. */
+    STALE_REGISTER(SqlState.SERIALIZATION_FAILURE),
+    /** A part is below its shard's floor, and must be staged again. */
+    EXPIRED_PARTS(SqlState.SERIALIZATION_FAILURE),
     DISK_FULL(SqlState.DISK_FULL),
     /** The payload exceeds {@link LogClient#MAX_PAYLOAD_BYTES}. */
     TOO_LARGE(SqlState.PROGRAM_LIMIT_EXCEEDED),

@@ -4,13 +4,23 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
+import com.sonmar.log.CutPositions;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.LogRegister;
+import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.TableListing;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -64,13 +74,48 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     }
 
     @Override
-    public CompletableFuture<Void> writeBarrier(long catalogVersion) {
+    public CompletableFuture<Barrier> writeBarrier(long catalogVersion) {
         return walClient.writeBarrier(catalogVersion);
     }
 
     @Override
-    public CompletableFuture<Void> trim(int shard, long position) {
-        return walClient.trim(shard, position);
+    public CompletableFuture<Void> trim(List<Long> cutPositions) {
+        return walClient.trim(cutPositions);
+    }
+
+    @Override
+    public CompletableFuture<StagedPart> stagePart(LogPart part) {
+        return walClient.stagePart(part);
+    }
+
+    @Override
+    public CompletableFuture<CommitResult> commit(CommitRequest request) {
+        return walClient.commit(request);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, byte[]>> findOutcomes(List<String> idempotencyKeys) {
+        return walClient.findOutcomes(idempotencyKeys);
+    }
+
+    @Override
+    public CompletableFuture<LogState> readState() {
+        return walClient.readState();
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogRegister>> readRegister(String name) {
+        return walClient.readRegister(name);
+    }
+
+    @Override
+    public CompletableFuture<CutPositions> findCut(List<Long> minPositions) {
+        return walClient.findCut(minPositions);
+    }
+
+    @Override
+    public boolean mayHaveLegacyKeys() {
+        return walClient.mayHaveLegacyKeys();
     }
 
     @Override

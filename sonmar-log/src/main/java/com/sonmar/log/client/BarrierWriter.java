@@ -20,7 +20,7 @@ record BarrierWriter(
     CompletableFuture<Void> writeBarriers(long catalogVersion) {
         return log.runCutRound()
                 .thenAcceptAsync(
-                        round -> appendMissingBarriers(round.getMinBarrierVersion(), catalogVersion),
+                        round -> appendMissingBarriers(round.barrierVersion(), catalogVersion),
                         Thread::startVirtualThread);
     }
 

@@ -157,7 +157,8 @@ final class CutRoundRunner {
                 }
                 previousPositions = List.copyOf(positions);
                 tableVersions = tableVersions.advanceSlots(changedSlotMask);
-                CutRound result = new CutRound(previousPositions, List.copyOf(barrierVersions), tableVersions);
+                CutRound result =
+                        new CutRound(previousPositions, java.util.Collections.min(barrierVersions), tableVersions);
                 finishRound();
                 waiters.forEach(waiter -> waiter.result().complete(result));
             }

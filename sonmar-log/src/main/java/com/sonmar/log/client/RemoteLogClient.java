@@ -5,14 +5,22 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
+import com.sonmar.log.CutPositions;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.LogRegister;
 import com.sonmar.log.LogSettings;
+import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
@@ -31,6 +39,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -234,7 +243,51 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> writeBarrier(long catalogVersion) {
+    public CompletableFuture<Barrier> writeBarrier(long catalogVersion) {
+        return writeBarriers(catalogVersion).thenApply(_ -> new Barrier(catalogVersion, 0, new byte[0]));
+    }
+
+    @Override
+    public CompletableFuture<StagedPart> stagePart(LogPart part) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<CommitResult> commit(CommitRequest request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Map<String, byte[]>> findOutcomes(List<String> idempotencyKeys) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<LogState> readState() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogRegister>> readRegister(String name) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<CutPositions> findCut(List<Long> minPositions) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(List<Long> cutPositions) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean mayHaveLegacyKeys() {
+        throw new UnsupportedOperationException();
+    }
+
+    private CompletableFuture<Void> writeBarriers(long catalogVersion) {
         return barrierWriter == null
                 ? appendBarrier(catalogVersion, new byte[0])
                 : barrierWriter.writeBarriers(catalogVersion);
@@ -281,7 +334,6 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         return new ReadCall(context, request).start(context.requestTimeout().plus(request.maxWait()));
     }
 
-    @Override
     public CompletableFuture<Void> trim(int shard, long position) {
         return sendTrim(shard, position).thenAccept(_ -> {});
     }

@@ -56,7 +56,7 @@ final class HistoryChecker {
                         .as("shard %d of %s", shard, round)
                         .isGreaterThanOrEqualTo(round.minPositions().get(shard));
             }
-            assertThat(round.result().getMinBarrierVersion())
+            assertThat(round.result().barrierVersion())
                     .as("barrier of %s", round)
                     .isGreaterThanOrEqualTo(round.minBarrierVersion());
         }

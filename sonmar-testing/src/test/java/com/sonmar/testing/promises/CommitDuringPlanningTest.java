@@ -197,7 +197,7 @@ class CommitDuringPlanningTest {
             // An import that crashes after its commit leaves a content version without a barrier.
             long contentVersion = store.addContentVersion().getContentVersion();
             waitForAdoption(current.getCutResolver());
-            assertThat(database.log.runCutRound().join().getMaxBarrierVersion()).isLessThan(contentVersion);
+            assertThat(database.log.runCutRound().join().barrierVersion()).isLessThan(contentVersion);
             assertThat(stale.getCutResolver().getCatalog().getContentVersion()).isLessThan(contentVersion);
 
             for (Coordinator coordinator : List.of(current, stale)) {

@@ -101,7 +101,7 @@ class ImporterTest {
         writeFile("b.parquet", EVENT_SCHEMA, createEvents(10, 30));
 
         assertThat(importDirectory(table)).isEqualTo(new ImportResult(1, 20, 1));
-        assertThat(fixture.log.runCutRound().join().getMinBarrierVersion())
+        assertThat(fixture.log.runCutRound().join().barrierVersion())
                 .isEqualTo(fixture.metadata.getCatalogStore().readLatest().getVersion());
 
         List<Integer> columns = List.of(0, HiddenColumn.ROW_IDENTITY.getIndex());
