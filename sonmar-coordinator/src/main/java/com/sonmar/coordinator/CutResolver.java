@@ -2,8 +2,14 @@ package com.sonmar.coordinator;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CatalogCommitter;
+import com.sonmar.log.CommitResult;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.union.Cut;
+import java.util.List;
+import java.util.function.Function;
 
 /** Issues and pins cuts. Thread-safe. */
 public interface CutResolver {
@@ -52,4 +58,8 @@ public interface CutResolver {
 
     /** Makes a catalog version's content visible on every gateway, by completing its barrier, and adopts it here. */
     void publish(long catalogVersion);
+
+    /** Commits catalog edits together with a commit record, as {@link CatalogCommitter#commitChange} does, and adopts them here. */
+    CommitResult commitSchemaChange(
+            Function<Catalog, List<CatalogEdit>> createEdits, Function<Barrier, CommitResult> commitRecord);
 }

@@ -5,10 +5,14 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.JoinSideCache.TableVersion;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CatalogCommitter;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.TableVersions;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.LatestPins;
@@ -24,13 +28,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves cuts from the catalog and the log. It takes the catalog version first and the positions second, so no
- * position precedes a snapshot's coverage, and it accepts the pair only if every shard's last barrier is that version's.
+ * position precedes a snapshot's coverage, and it accepts the pair only if the log's last barrier is that version's.
  */
 final class LogCutResolver implements CutResolver, AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 100;
@@ -246,6 +251,18 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         Futures.getResult(log.writeBarrier(getCatalog().getContentVersion()));
     }
 
+    @Override
+    public CommitResult commitSchemaChange(
+            Function<Catalog, List<CatalogEdit>> createEdits, Function<Barrier, CommitResult> commitRecord) {
+        CommitResult result = new CatalogCommitter(log, catalogStore).commitChange(createEdits, null, commitRecord);
+        try {
+            adopt(catalogStore.getCached());
+        } catch (SonmarException _) {
+            // The outcome stands, and the next cut adopts the version.
+        }
+        return result;
+    }
+
     /** Uses {@code catalog} for fresh cuts from now on, unless a later version is in use. */
     void adopt(Catalog catalog) {
         synchronized (this) {
@@ -304,6 +321,9 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned, CutRound round, Runnable closeListener) {
         Catalog catalog = pinned.catalog();
         if (round.barrierVersion() > catalog.getContentVersion()) {
+            if (catalogStore.getCached().getVersion() < round.barrierVersion()) {
+                catalogStore.readAtLeast(round.barrierVersion());
+            }
             adoptAtLeast(round.barrierVersion());
             return null;
         }

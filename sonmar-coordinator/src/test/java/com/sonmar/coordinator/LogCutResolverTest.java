@@ -49,15 +49,15 @@ class LogCutResolverTest {
     }
 
     @Test
-    void adoptsAndCompletesABarrierThatReachedOneShard() {
+    void adoptsTheVersionOfALaterBarrier() {
         assertThat(takeFreshCut().catalogVersion()).isZero();
         catalogs.add(new Catalog(1, 1, List.of()));
-        log.writeShardBarrier(0, 1);
+        log.writeBarrier(1).join();
 
         Cut cut = takeFreshCut();
 
         CutRound round = log.runCutRound().join();
-        assertThat(round.barrierVersions()).containsOnly(1L);
+        assertThat(round.barrierVersion()).isEqualTo(1);
         assertThat(cut.catalogVersion()).isEqualTo(1);
         assertThat(cut.positions()).isEqualTo(round.positions());
     }

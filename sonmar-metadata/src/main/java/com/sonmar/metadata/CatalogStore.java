@@ -19,6 +19,9 @@ public interface CatalogStore {
     /** Returns the latest version, with a linearizable read. */
     Catalog readLatest();
 
+    /** Like {@link #readLatest}, for a caller that has seen a barrier. It first ends the pending change with that version. */
+    Catalog readAtLeast(long barrierVersion);
+
     /** Returns the latest version that this process knows. Only the first call in a process blocks. */
     Catalog getCached();
 
@@ -49,6 +52,23 @@ public interface CatalogStore {
      * the latest catalog or throws; it is called again whenever another change commits first. It returns at least one.
      */
     Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits);
+
+    /**
+     * Like {@link #editCatalog}, but stores the edits as the one pending change, which the log decides. Every other change of the
+     * catalog waits for it, and aborts it after 200 ms.
+     *
+     * @param lease if not null, it must still be held, or the error is SQLSTATE 40001
+     */
+    PendingChange proposeChange(Function<Catalog, List<CatalogEdit>> createEdits, @Nullable TaskLease lease);
+
+    /** Makes a pending change catalog versions if its barrier has committed, or else aborts it. Returns whether it committed. */
+    boolean endChange(PendingChange change, boolean isKnownCommitted);
+
+    /** Sets what decides the pending changes that this process ends. */
+    void setArbiter(ChangeArbiter arbiter);
+
+    /** Returns an ID that no table or object has, for a table whose rows are staged before a later version creates it. */
+    long reserveTableId();
 
     /** Throws the SQLSTATE 53200 that {@link #editCatalog} would give now for {@code edits}. */
     void checkRoom(List<CatalogEdit> edits);

@@ -6,6 +6,7 @@ import com.sonmar.common.settings.Settings;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.Barrier;
+import com.sonmar.log.CatalogCommitter;
 import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.CutPositions;
@@ -96,6 +97,9 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                         .toList());
         cutRoundRunner = new CutRoundRunner(context);
         barrierWriter = catalog == null ? null : new BarrierWriter(this, catalog, this::appendBarrier);
+        if (catalog != null) {
+            CatalogCommitter.connectCatalog(catalog, this);
+        }
         sequencesByShard = Stream.generate(() -> new ProducerSequences(producerId))
                 .limit(shardCount)
                 .toList();

@@ -2,19 +2,16 @@ package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CommitOutcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * for the same version, until that version exists; the version's commit ID then tells whose it is.
  */
 final class CatalogCommit {
-    private final long commitId = ThreadLocalRandom.current().nextLong();
+    private final long commitId = CatalogProposal.createCommitId();
     private final CatalogCache cache;
     private final CatalogQuota quota;
+    private final PendingChanges pendingChanges;
     private final Function<Catalog, List<CatalogEdit>> createEdits;
     private final boolean isContentChange;
     private final List<Op> conditions;
@@ -58,11 +56,13 @@ final class CatalogCommit {
     CatalogCommit(
             CatalogCache cache,
             CatalogQuota quota,
+            PendingChanges pendingChanges,
             Function<Catalog, List<CatalogEdit>> createEdits,
             boolean isContentChange,
             List<Op> conditions) {
         this.cache = cache;
         this.quota = quota;
+        this.pendingChanges = pendingChanges;
         this.createEdits = createEdits;
         this.isContentChange = isContentChange;
         this.conditions = conditions;
@@ -110,34 +110,17 @@ final class CatalogCommit {
             }
             unconfirmed = null;
         }
-        List<Op> operations = new ArrayList<>();
-        List<Op> loggedChanges = new ArrayList<>();
-        List<CatalogChange> changes = new ArrayList<>();
         VersionCounter counter = VersionCounter.readAtVersion(zooKeeper, latest.getVersion());
-        CatalogHistory proposed = history;
-        for (CatalogEdit edit : createEdits.apply(latest)) {
-            long version = proposed.getLatest().getVersion() + 1;
-            CatalogChange change =
-                    new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
-            operations.addAll(counter.incrementVersion());
-            String path = Znodes.getPath(Znodes.CATALOG, version);
-            operations.add(Znodes.createPersistent(path, change.encode()));
-            changes.add(change);
-            if (isContentChange) {
-                loggedChanges.add(Znodes.createPersistent(path, Znodes.encode(change)));
-            }
-            proposed = proposed.withChange(change);
-            if (edit.object() instanceof SavedCut cut
-                    && latest.getSavedCuts().stream().noneMatch(cut::isSameCut)) {
-                operations.add(checkNotExpired(zooKeeper, cut.catalogVersion()));
-            }
-        }
+        CatalogProposal proposal =
+                CatalogProposal.create(zooKeeper, history, createEdits.apply(latest), commitId, isContentChange);
+        CatalogHistory proposed = proposal.history();
+        List<Op> operations = new ArrayList<>(counter.createVersions(proposal.encodeChanges()));
+        operations.addAll(PendingChanges.checkNoPendingChange());
+        operations.addAll(proposal.checks());
         operations.addAll(conditions);
         Znodes.checkTransactionSize(operations);
-        // The log's copy of a content change is not compressed.
-        Znodes.checkTransactionSize(loggedChanges);
         // Only the commit of a snapshot has a lease.
-        quota.checkRoom(zooKeeper, history, changes, !isContentChange || !conditions.isEmpty());
+        quota.checkRoom(zooKeeper, history, proposal.changes(), !isContentChange || !conditions.isEmpty());
         CatalogHistory earlierAttempt = unconfirmed;
         unconfirmed = proposed;
         unconfirmedVersion = latest.getVersion() + 1;
@@ -147,20 +130,14 @@ final class CatalogCommit {
         } catch (KeeperException.BadVersionException e) {
             unconfirmed = earlierAttempt;
             throw e;
+        } catch (KeeperException.NodeExistsException e) {
+            unconfirmed = earlierAttempt;
+            pendingChanges.awaitOrAbortChange(zooKeeper);
+            throw e;
         } catch (KeeperException.NoNodeException e) {
             // The version is still free, and an earlier attempt would fail the same condition.
             unconfirmed = null;
             throw new RefusedException(CommitOutcome.Reason.LEASE_LOST);
         }
-    }
-
-    /** Throws SQLSTATE 72000, or returns the operation that fails if the horizon moves before the commit. */
-    private static Op checkNotExpired(ZooKeeper zooKeeper, long catalogVersion)
-            throws KeeperException, InterruptedException {
-        Stat stat = new Stat();
-        if (catalogVersion < Horizon.read(zooKeeper, null, stat).version()) {
-            throw Horizon.createExpiredError(catalogVersion);
-        }
-        return Op.check(Znodes.HORIZON, stat.getVersion());
     }
 }

@@ -37,6 +37,21 @@ final class VersionCounter {
         return counter;
     }
 
+    /** Returns the operation that fails once another version exists. */
+    Op checkVersion() {
+        return Op.check(Znodes.CATALOG, dataVersion);
+    }
+
+    /** Returns the compare-and-set that stores each of {@code encodedChanges} as the next version. */
+    List<Op> createVersions(List<byte[]> encodedChanges) {
+        List<Op> operations = new ArrayList<>();
+        for (byte[] change : encodedChanges) {
+            operations.addAll(incrementVersion());
+            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), change));
+        }
+        return operations;
+    }
+
     /** Returns the compare-and-set that advances the stored version by one. */
     List<Op> incrementVersion() {
         version++;

@@ -25,6 +25,7 @@ final class Znodes {
     static final String ROOT = "/sonmar";
     static final String SYNC = ROOT + "/sync";
     static final String CATALOG = ROOT + "/catalog";
+    static final String PENDING_CHANGE = ROOT + "/pending-change";
     static final String HORIZON = ROOT + "/horizon";
     static final String PINS = ROOT + "/pins";
     static final String PIN_LEASES = ROOT + "/pin-leases";

@@ -10,9 +10,11 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.ChangeArbiter;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.CommitOutcome;
+import com.sonmar.metadata.PendingChange;
 import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
@@ -43,12 +45,14 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     private final ZooKeeperSession session;
     private final CatalogCache cache;
     private final CatalogQuota quota;
+    private final PendingChanges pendingChanges;
 
     /** {@code heapBytes} returns the smallest heap of a metadata server. */
     ZooKeeperCatalogStore(ZooKeeperSession session, LongSupplier heapBytes) {
         this.session = session;
         this.cache = new CatalogCache(session);
         this.quota = new CatalogQuota(cache, heapBytes);
+        this.pendingChanges = new PendingChanges(cache, quota);
     }
 
     @Override
@@ -65,9 +69,50 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     public Catalog getVersion(long version) {
         CatalogHistory history = cache.getHistory();
         if (version > history.getLatest().getVersion()) {
-            history = cache.readHistory(Scope.NEW_CHANGES);
+            history = readHistoryWithVersion(version);
         }
         return history.getCatalog(version);
+    }
+
+    @Override
+    public Catalog readAtLeast(long barrierVersion) {
+        return readHistoryWithVersion(barrierVersion).getLatest();
+    }
+
+    private CatalogHistory readHistoryWithVersion(long version) {
+        CatalogHistory history = cache.readHistory(Scope.NEW_CHANGES);
+        if (history.getLatest().getVersion() >= version) {
+            return history;
+        }
+        session.runUpdate(
+                "finish the pending catalog change", zooKeeper -> pendingChanges.resolveVersion(zooKeeper, version));
+        return cache.readHistory(Scope.NEW_CHANGES);
+    }
+
+    @Override
+    public void setArbiter(ChangeArbiter arbiter) {
+        pendingChanges.setArbiter(arbiter);
+    }
+
+    @Override
+    public PendingChange proposeChange(Function<Catalog, List<CatalogEdit>> createEdits, @Nullable TaskLease lease) {
+        List<Op> leaseChecks = lease == null ? List.of() : ZooKeeperTaskLeases.createChecks(lease.getId());
+        return session.run(
+                "change the catalog", zooKeeper -> pendingChanges.proposeChange(zooKeeper, createEdits, leaseChecks));
+    }
+
+    @Override
+    public boolean endChange(PendingChange change, boolean isKnownCommitted) {
+        return session.run(
+                "finish the pending catalog change",
+                zooKeeper -> pendingChanges.endChange(zooKeeper, change, isKnownCommitted));
+    }
+
+    @Override
+    public long reserveTableId() {
+        return new CatalogCommit(cache, quota, pendingChanges, _ -> List.of(CatalogEdit.NONE), false, List.of())
+                .execute(session)
+                .getVersion();
     }
 
     @Override
@@ -92,7 +137,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits) {
-        return new CatalogCommit(cache, quota, createEdits, true, List.of()).execute(session);
+        return new CatalogCommit(cache, quota, pendingChanges, createEdits, true, List.of()).execute(session);
     }
 
     @Override
@@ -109,6 +154,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         return new CatalogCommit(
                         cache,
                         quota,
+                        pendingChanges,
                         catalog -> List.of(
                                 CatalogEdit.forTable(catalog.getTable(tableId).withTieringPaused(paused))),
                         false,
@@ -143,7 +189,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         List<Op> leaseChecks = ZooKeeperTaskLeases.createChecks(lease.getId());
         try {
             return new CommitOutcome.Committed(
-                    new CatalogCommit(cache, quota, createEdits, isContentChange, leaseChecks).execute(session));
+                    new CatalogCommit(cache, quota, pendingChanges, createEdits, isContentChange, leaseChecks)
+                            .execute(session));
         } catch (RefusedException e) {
             return new CommitOutcome.Refused(e.getReason());
         } catch (SonmarException e) {
@@ -184,12 +231,19 @@ final class ZooKeeperCatalogStore implements CatalogStore {
             }
             return List.of(CatalogEdit.forObject(new IdleTables(groups)));
         };
-        return new CatalogCommit(cache, quota, createEdits, false, List.of()).execute(session);
+        return new CatalogCommit(cache, quota, pendingChanges, createEdits, false, List.of()).execute(session);
     }
 
     @Override
     public List<TableHistory> readHistory() {
-        CatalogHistory history = cache.readHistory(Scope.ALL_CHANGES);
+        // A pending change may refer to the files of a lease that has ended, or save a cut that the horizon has passed.
+        CatalogHistory history = cache.readHistory(Scope.NEW_CHANGES);
+        long horizon;
+        do {
+            horizon = history.getHorizon();
+            session.runUpdate("finish the pending catalog change", pendingChanges::awaitOrAbortChange);
+            history = cache.readHistory(Scope.ALL_CHANGES);
+        } while (history.getHorizon() != horizon);
         removeChanges(history.listObsoleteVersions());
         return history.listTableHistories();
     }
