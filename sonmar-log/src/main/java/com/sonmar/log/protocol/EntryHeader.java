@@ -33,6 +33,10 @@ public record EntryHeader(
         /** Repeats the sequence numbers and the barrier version of entries that are about to be trimmed. */
         CHECKPOINT,
         /** The idempotency keys of earlier entries. It has no position in the shard. */
-        KEY_BLOCK
+        KEY_BLOCK,
+        /** One table's changes, which are invisible until a commit record lists them. */
+        PART,
+        /** A {@link CommitRecord}. */
+        COMMIT
     }
 }

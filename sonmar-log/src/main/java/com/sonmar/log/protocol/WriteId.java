@@ -19,8 +19,12 @@ public sealed interface WriteId {
      */
     record Sequenced(long producerId, long sequence, long firstPendingSequence) implements WriteId {}
 
-    /** 128 bits of the SHA-256 of an idempotency key and its part. */
+    /** 128 bits of the SHA-256 of an idempotency key or, before release 0.4.0, of its part or registration. */
     record Keyed(long highBits, long lowBits) implements WriteId {
+        public static Keyed ofKey(String idempotencyKey) {
+            return ofText("key " + idempotencyKey);
+        }
+
         public static Keyed ofPart(IdempotentPart part) {
             return ofText("part " + part.part() + " " + part.idempotencyKey());
         }
