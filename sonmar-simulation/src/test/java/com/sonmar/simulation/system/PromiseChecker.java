@@ -58,6 +58,11 @@ final class PromiseChecker {
         runChecker("P3 (a query reads one cut)", this::checkQueriesReadOneCut);
         runChecker("P4 (reruns are identical)", this::checkRerunsAreIdentical);
         runChecker("P5 (failures are explicit)", this::checkFailuresAreExplicit);
+        runChecker(
+                "P6 (transactions are atomic)",
+                () -> new AtomicityChecker(history, log)
+                        .findViolations()
+                        .forEach(violation -> require(false, "%s", violation)));
         if (!firstViolations.isEmpty()) {
             List<String> lines = firstViolations.entrySet().stream()
                     .map(entry -> "violation of " + entry.getKey() + ": " + entry.getValue())
@@ -91,7 +96,7 @@ final class PromiseChecker {
                                                     && drop.startNanos() < read.endNanos());
                         case IMPORT ->
                             !selectsImports(read) || findSources(read).containsAll(write.values());
-                        case DELETE, INCREMENT, CLEAR -> true;
+                        case DELETE, INCREMENT, CLEAR, TRANSACTION -> true;
                     };
                     require(isVisible, "%s lacks %s", read, write);
                 }

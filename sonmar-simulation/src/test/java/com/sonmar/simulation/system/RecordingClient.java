@@ -53,7 +53,7 @@ final class RecordingClient {
     Outcome insertRows(String table, List<Long> ids, List<RoleHost> gateways) {
         List<Long> amounts = ids.stream().map(_ -> nextAmount++).toList();
         Stream<String> rows = Streams.zip(ids.stream(), amounts.stream(), Tables::formatRow);
-        return write(Kind.INSERT, table, amounts, Tables.formatInsert(table, rows), gateways);
+        return sendWrite(Kind.INSERT, table, amounts, Tables.formatInsert(table, rows), gateways);
     }
 
     long getNextAmount() {
@@ -61,12 +61,12 @@ final class RecordingClient {
     }
 
     Outcome deleteOrder(long id, List<RoleHost> gateways) {
-        return write(Kind.DELETE, Tables.ORDERS, List.of(id), "DELETE FROM orders WHERE id = " + id, gateways);
+        return sendWrite(Kind.DELETE, Tables.ORDERS, List.of(id), "DELETE FROM orders WHERE id = " + id, gateways);
     }
 
     /** A counter's amount is not positive, so it never equals the amount of an inserted row. */
     Outcome incrementCounters(List<RoleHost> gateways) {
-        return write(Kind.INCREMENT, Tables.COUNTERS, List.of(), "UPDATE counters SET amount = amount - 1", gateways);
+        return sendWrite(Kind.INCREMENT, Tables.COUNTERS, List.of(), "UPDATE counters SET amount = amount - 1", gateways);
     }
 
     Outcome importFile(long source, RoleHost gateway) {
@@ -136,7 +136,20 @@ final class RecordingClient {
         }
     }
 
-    private Outcome write(Kind kind, String table, List<Long> values, String sql, List<RoleHost> gateways) {
+    /** Returns whether the audit succeeded. */
+    boolean runAudit(RoleHost gateway) {
+        long startNanos = scheduler.getNanos();
+        Map<String, String> settings = Map.of("sonmar.cache", scheduler.drawChance(0.5) ? "on" : "off");
+        Optional<SystemHistory.Audit> audit = call(gateway, "an audit", startNanos, service -> {
+            SimulatedGateway.QueryResult result = service.query(settings, AtomicityChecker.AUDIT_SQL);
+            List<String> tables = List.of(TransactionWorkload.TRANSFERS, TransactionWorkload.RELOADS);
+            return new SystemHistory.Audit(startNanos, result, service.loadSnapshotPositions(result.catalog(), tables));
+        });
+        audit.ifPresent(history.audits::add);
+        return audit.isPresent();
+    }
+
+    Outcome sendWrite(Kind kind, String table, List<Long> values, String sql, List<RoleHost> gateways) {
         Map<String, String> settings =
                 gateways.size() == 1 ? Map.of() : Map.of("sonmar.idempotency_key", "key-" + nextKeyNumber++);
         long startNanos = scheduler.getNanos();

@@ -22,6 +22,8 @@ final class SystemFaultInjector {
                     "write /sonmar/catalog .*task-leases",
                     "write /sonmar/catalog .*task-leases",
                     "write /sonmar/catalog ",
+                    "write /sonmar/catalog /sonmar/pending-change",
+                    "write /sonmar/catalog /sonmar/catalog/[0-9]+ .*/sonmar/pending-change$",
                     "write /sonmar/horizon$",
                     "write /sonmar/horizon .*/pins/",
                     "write /sonmar/tasks/",

@@ -5,6 +5,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.simulation.system.SimulatedGateway.QueryResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the SQL clients of a simulation sent and got back. Times are the scheduler's, in nanoseconds. */
@@ -24,7 +25,9 @@ final class SystemHistory {
         /** The value is the file's number. */
         IMPORT,
         /** TRUNCATE, or DROP TABLE and CREATE TABLE of the same name. */
-        CLEAR
+        CLEAR,
+        /** A message of {@link TransactionWorkload}. The value is its amount. */
+        TRANSACTION
     }
 
     /** A statement with all its retries. */
@@ -56,6 +59,14 @@ final class SystemHistory {
         }
     }
 
+    /** All tables of {@link TransactionWorkload} at one cut, and the positions that some of their snapshots cover. */
+    record Audit(long startNanos, QueryResult result, Map<String, List<Long>> snapshotPositionsByTable) {
+        @Override
+        public String toString() {
+            return "the audit from %d ms at %s".formatted(startNanos / 1_000_000, result.cut());
+        }
+    }
+
     /** @param retentionStartNanos the start of the statement that took the cut, or the end of one that held its pin throughout */
     record Failure(String sql, long retentionStartNanos, long endNanos, SonmarException error) {
         @Override
@@ -67,6 +78,7 @@ final class SystemHistory {
 
     final List<Write> writes = new ArrayList<>();
     final List<Read> reads = new ArrayList<>();
+    final List<Audit> audits = new ArrayList<>();
     final List<Failure> failures = new ArrayList<>();
 
     List<Write> listWrites(Kind kind, String table) {

@@ -50,7 +50,7 @@ final class SystemSimulation {
         SystemWorkload workload = new SystemWorkload(cluster, client);
         SystemFaultInjector faults = new SystemFaultInjector(cluster);
         LogFaultInjector logFaults = new LogFaultInjector(cluster.log, 0);
-        cluster.runScript(client::createTables);
+        cluster.runScript(workload::createTables);
 
         CompletableFuture<Void> clients = workload.start();
         client.setCancellationRate(0.02);
@@ -72,7 +72,7 @@ final class SystemSimulation {
         new PromiseChecker(history, cluster.observedLog).checkPromises();
         return new Outcome(
                 scheduler.getEventCount(),
-                (history.reads.toString() + history.writes).hashCode(),
+                (history.reads.toString() + history.writes + history.audits).hashCode(),
                 history.reads.size()
                         + history.writes.stream()
                                 .filter(write -> write.isAcknowledgedBefore(Long.MAX_VALUE))

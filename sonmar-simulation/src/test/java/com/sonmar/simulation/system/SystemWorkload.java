@@ -23,12 +23,19 @@ final class SystemWorkload {
     private final Scheduler scheduler;
     private final RecordingClient client;
     private final Map<String, Read> readsBySavedCut = new TreeMap<>();
+    private final TransactionWorkload transactions;
     private boolean isStopped;
 
     SystemWorkload(SystemCluster cluster, RecordingClient client) {
         this.cluster = cluster;
         this.client = client;
         scheduler = cluster.scheduler;
+        transactions = new TransactionWorkload(scheduler, client, this::drawAttempts);
+    }
+
+    void createTables() {
+        client.createTables();
+        transactions.createTables();
     }
 
     /** Returns a future that completes when the clients have stopped. */
@@ -60,6 +67,10 @@ final class SystemWorkload {
                 startClient(reads, 400),
                 startClient(reads, 400),
                 startClient(reads, 400),
+                startClient(transactions.listRowWrites(), 1500),
+                startClient(transactions.listRowWrites(), 1500),
+                startClient(transactions.listSchemaWrites(), 6000),
+                startClient(List.of(() -> client.runAudit(drawGateway())), 1200),
                 startClient(procedures, 3000),
                 startClient(imports, 12_000),
                 startClient(imports, 12_000),
@@ -83,6 +94,10 @@ final class SystemWorkload {
                 gateway -> client.insertRows(Tables.EVENTS, List.of(0L), List.of(gateway)) == Outcome.ACKNOWLEDGED);
         client.retryUntilSuccess(
                 "an update", gateway -> client.incrementCounters(List.of(gateway)) == Outcome.ACKNOWLEDGED);
+        client.retryUntilSuccess(
+                "a transfer", gateway -> transactions.transferAmount(List.of(gateway)) == Outcome.ACKNOWLEDGED);
+        client.retryUntilSuccess(
+                "a reload", gateway -> transactions.truncateAndLoad(List.of(gateway)) == Outcome.ACKNOWLEDGED);
         String table = drawTable();
         Stream.of("resume_tiering", "tier", "compact", "expire")
                 .forEach(procedure -> client.executeUntilSuccess(Tables.formatCall(procedure, table)));
@@ -91,6 +106,7 @@ final class SystemWorkload {
         readsBySavedCut.forEach((name, read) -> client.retryUntilSuccess(
                 "a rerun at " + name,
                 gateway -> client.rerunRead(read, name, gateway).isPresent()));
+        client.retryUntilSuccess("an audit", client::runAudit);
         for (String name : Tables.NAMES) {
             client.retryUntilSuccess(
                     "a read of " + name,
