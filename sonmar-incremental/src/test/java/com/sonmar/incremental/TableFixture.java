@@ -40,8 +40,8 @@ import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.keyed.KeyLocator;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.ArchivePointer;
@@ -182,8 +182,7 @@ public final class TableFixture implements AutoCloseable {
                     .filter(row -> BucketRouter.getShard(changes.buckets()[row], SHARD_COUNT) == shard)
                     .toArray();
             byte[] payload = changes.select(shardRows, shardRows.length).encode(table);
-            log.append(AppendRequest.of(shard, table.id(), 1, payload, shardRows.length))
-                    .join();
+            log.commitParts(1, new LogPart(shard, table.id(), shardRows.length, payload));
         });
     }
 

@@ -18,8 +18,8 @@ class TableLogReaderTest {
     void repliesWithLargeEntriesFitOnTheHeap() {
         InMemoryLogClient log = new InMemoryLogClient(1);
         byte[] payload = new byte[LogClient.MAX_PAYLOAD_BYTES];
-        log.append(AppendRequest.of(0, 1, 1, payload, 1)).join();
-        log.append(AppendRequest.of(0, 1, 1, payload, 1)).join();
+        log.commitParts(1, new LogPart(0, 1, 1, payload));
+        log.commitParts(1, new LogPart(0, 1, 1, payload));
         AtomicLong heldBytes = new AtomicLong();
         AtomicLong maxHeldBytes = new AtomicLong();
 

@@ -87,6 +87,12 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         pollers.values().forEach(ShardPoller::stopPolling);
     }
 
+    private static long countPayloadBytes(ReadResult result) {
+        return result.entries().stream()
+                .mapToLong(entry -> entry.payload().length)
+                .sum();
+    }
+
     /** Its callbacks run on the log client's thread, so the next polls of all shards of one log node leave in one message. */
     private final class ShardPoller {
         private final int shard;
@@ -140,6 +146,12 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
                 return;
             }
             handleResult(log.read(new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT)), result -> {
+                if (countPayloadBytes(result) >= maxShardBytes) {
+                    // The poll is behind, as after a large commit. Readers skip other tables' entries until it has
+                    // started again.
+                    stopPolling();
+                    return;
+                }
                 addEntries(position, result).complete(true);
                 pollShard(result.nextPosition());
             });

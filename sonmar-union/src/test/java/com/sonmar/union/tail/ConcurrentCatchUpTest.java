@@ -10,9 +10,9 @@ import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.LogReader;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -72,7 +72,7 @@ class ConcurrentCatchUpTest {
                             List.of(),
                             null);
                     byte[] payload = new RowChanges(Batch.of(LongVector.of(7L)), new int[1], null).encode(table);
-                    log.append(AppendRequest.of(0, id, 1, payload, 1)).join();
+                    log.commitParts(1, new LogPart(0, id, 1, payload));
                     return new ShardTail(table, 0, 0, new long[1], slowLog, memory, budget);
                 })
                 .toList();

@@ -16,8 +16,8 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
@@ -108,8 +108,7 @@ class ShardTailTest {
         Batch times = Batch.of(builder.build());
         for (int start = 0; start < times.rowCount(); start += entryRowCount) {
             RowChanges entry = new RowChanges(times.slice(start, start + entryRowCount), new int[entryRowCount], null);
-            log.append(AppendRequest.of(0, table.id(), 1, entry.encode(table), entryRowCount))
-                    .join();
+            log.commitParts(1, new LogPart(0, table.id(), entryRowCount, entry.encode(table)));
         }
         ShardTail tail = new ShardTail(
                 table,
@@ -181,13 +180,13 @@ class ShardTailTest {
             deletes[row] = random.nextInt(5) == 0;
             changes.add(new Change(position, key, values[row], buckets[row], offsets[buckets[row]]++, deletes[row]));
         }
-        log.append(AppendRequest.of(
+        log.commitParts(
+                1,
+                new LogPart(
                         0,
                         table.id(),
-                        1,
-                        new RowChanges(Batch.of(keys.build(), LongVector.of(values)), buckets, deletes).encode(table),
-                        rowCount))
-                .join();
+                        rowCount,
+                        new RowChanges(Batch.of(keys.build(), LongVector.of(values)), buckets, deletes).encode(table)));
     }
 
     private static Object boxKey(TableDefinition table, long key) {

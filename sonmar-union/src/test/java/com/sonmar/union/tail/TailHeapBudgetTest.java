@@ -12,8 +12,8 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.SignedRows;
@@ -129,8 +129,7 @@ class TailHeapBudgetTest {
                 LongVector.of(LongStream.of(keys).map(_ -> value).toArray())));
         columns.set(0, LongVector.of(keys));
         RowChanges changes = new RowChanges(new Batch(columns, keys.length), new int[keys.length], null);
-        log.append(AppendRequest.of(0, table.id(), 1, changes.encode(table), keys.length))
-                .join();
+        log.commitParts(1, new LogPart(0, table.id(), keys.length, changes.encode(table)));
         return log.runCutRound().join().positions().getFirst();
     }
 

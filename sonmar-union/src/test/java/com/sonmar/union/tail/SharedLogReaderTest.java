@@ -1,0 +1,69 @@
+package com.sonmar.union.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.log.CutRound;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.LogReader;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.TableLogReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class SharedLogReaderTest {
+    private static final long SMALL_TABLE_ID = 1;
+    private static final long LARGE_TABLE_ID = 2;
+    private static final LogPart SMALL_PART = new LogPart(0, SMALL_TABLE_ID, 1, new byte[1]);
+
+    private final InMemoryLogClient log = new InMemoryLogClient(1);
+    private final AtomicInteger largeEntryCount = new AtomicInteger();
+
+    private final class CountingLog implements LogReader {
+        @Override
+        public int getShardCount() {
+            return 1;
+        }
+
+        @Override
+        public CompletableFuture<CutRound> runCutRound() {
+            return log.runCutRound();
+        }
+
+        @Override
+        public CompletableFuture<ReadResult> read(ReadRequest request) {
+            return log.read(request).thenApply(result -> {
+                largeEntryCount.addAndGet((int) result.entries().stream()
+                        .filter(entry -> entry.tableId() == LARGE_TABLE_ID)
+                        .count());
+                return result;
+            });
+        }
+    }
+
+    @Test
+    void readsOneReplyOfAnotherTablesLargeCommit() {
+        try (SharedLogReader shared = new SharedLogReader(new CountingLog())) {
+            shared.setOwnedShards(Set.of(0));
+            TableLogReader reader = new TableLogReader(shared, SMALL_TABLE_ID, 0);
+            List<DataEntry> entries = new ArrayList<>();
+            log.commitParts(0, SMALL_PART);
+            long position = reader.readRange(0, 1, Long.MAX_VALUE, result -> entries.addAll(result.entries()));
+
+            LogPart largePart = new LogPart(0, LARGE_TABLE_ID, 1, new byte[4 << 20]);
+            log.commitParts(0, Collections.nCopies(256, largePart).toArray(LogPart[]::new));
+            long endPosition = log.commitParts(0, SMALL_PART).getFirst();
+            reader.readRange(position, endPosition, Long.MAX_VALUE, result -> entries.addAll(result.entries()));
+
+            assertThat(entries).extracting(DataEntry::position).containsExactly(0L, endPosition - 1);
+            assertThat(largeEntryCount).hasValueLessThanOrEqualTo(1);
+        }
+    }
+}
