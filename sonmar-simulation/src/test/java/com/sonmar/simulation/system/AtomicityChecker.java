@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 final class AtomicityChecker {
     /** Returns the index of a row's table in {@link TransactionWorkload#NAMES}, its ID and its amount. */
     static final String AUDIT_SQL = TransactionWorkload.NAMES.stream()
-            .map(table -> "SELECT %d::bigint, id, amount FROM %s"
-                    .formatted(TransactionWorkload.NAMES.indexOf(table), table))
+            .map(table ->
+                    "SELECT %d::bigint, id, amount FROM %s".formatted(TransactionWorkload.NAMES.indexOf(table), table))
             .collect(Collectors.joining(" UNION ALL "));
 
     private final SystemHistory history;
@@ -90,13 +90,12 @@ final class AtomicityChecker {
 
     private void checkSnapshots(Audit audit) {
         audit.snapshotPositionsByTable().forEach((table, positions) -> {
-            List<ObservedLog.Change> changes = log.listChanges(
-                    audit.result().catalog().getTable(table).definition(), new Cut(0, positions, 0));
+            List<ObservedLog.Change> changes =
+                    log.listChanges(audit.result().catalog().getTable(table).definition(), new Cut(0, positions, 0));
             long sum = changes.stream()
                     .mapToLong(change -> change.values().get(Tables.AMOUNT))
                     .sum();
-            boolean isWhole =
-                    table.equals(RELOADS) ? changes.size() == TransactionWorkload.RELOAD_ROW_COUNT : sum == 0;
+            boolean isWhole = table.equals(RELOADS) ? changes.size() == TransactionWorkload.RELOAD_ROW_COUNT : sum == 0;
             require(isWhole, "the snapshot of %s at %s has the changes %s".formatted(table, positions, changes));
         });
     }

@@ -66,7 +66,8 @@ final class RecordingClient {
 
     /** A counter's amount is not positive, so it never equals the amount of an inserted row. */
     Outcome incrementCounters(List<RoleHost> gateways) {
-        return sendWrite(Kind.INCREMENT, Tables.COUNTERS, List.of(), "UPDATE counters SET amount = amount - 1", gateways);
+        return sendWrite(
+                Kind.INCREMENT, Tables.COUNTERS, List.of(), "UPDATE counters SET amount = amount - 1", gateways);
     }
 
     Outcome importFile(long source, RoleHost gateway) {

@@ -8,6 +8,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.GatewaySettings;
@@ -29,6 +30,7 @@ import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.StatementResult;
@@ -41,6 +43,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A gateway's sessions, planner, read path and write path, without its servers. */
@@ -48,6 +51,7 @@ final class SimulatedGateway implements AutoCloseable {
     private final NodeContext context;
     private final RemoteLogClient log;
     private final ObjectStore store;
+    private final Archive archive;
     private final Coordinator coordinator;
     private final SessionServices services;
 
@@ -63,7 +67,7 @@ final class SimulatedGateway implements AutoCloseable {
         MetadataClient metadata = context.metadata();
         log = RemoteLogClient.start(context.rpcClient(), metadata, context.settings());
         store = new ObjectStore(context.settings());
-        Archive archive = new Archive(store);
+        archive = new Archive(store);
         SystemTables systemTables = new SystemTables();
         coordinator = Coordinator.start(
                 metadata,
@@ -133,6 +137,22 @@ final class SimulatedGateway implements AutoCloseable {
             }
             return new QueryResult(rows, cut, catalog);
         }
+    }
+
+    /** Returns the positions that the snapshots of {@code tables} cover. It omits those that it cannot read, as after their expiry. */
+    Map<String, List<Long>> loadSnapshotPositions(Catalog catalog, List<String> tables) {
+        Map<String, List<Long>> positionsByTable = new TreeMap<>();
+        for (String table : tables) {
+            TableEntry entry = catalog.getTable(table);
+            try {
+                if (entry.archive() != null) {
+                    positionsByTable.put(table, archive.loadCoverage(entry).positions());
+                }
+            } catch (SonmarException _) {
+                break;
+            }
+        }
+        return positionsByTable;
     }
 
     /** Runs the importer with this process's clients, so that the gateway's faults are also the importer's. */
