@@ -7,7 +7,8 @@ public record Assertion(Subject subject, Interval interval, String request, Stri
         IDEMPOTENCY,
         CATALOG,
         SCHEMA_CHANGE,
-        SINGLE_CUT
+        SINGLE_CUT,
+        TRANSFER
     }
 
     @Override

@@ -22,7 +22,9 @@ public record Operation(
         RERUN(0.097),
         MAINTENANCE(0.01),
         CATALOG(0.003),
-        SCHEMA_CHANGE(0.003);
+        SCHEMA_CHANGE(0.003),
+        TRANSFER(0.05),
+        TOTALS_READ(0.02);
 
         private final double share;
 

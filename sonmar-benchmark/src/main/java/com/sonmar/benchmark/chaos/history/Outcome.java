@@ -5,6 +5,6 @@ public enum Outcome {
     ACKNOWLEDGED,
     /** Every attempt was refused, so nothing was written. */
     REFUSED,
-    /** Any part of the write may take effect, at any time after its start. */
+    /** The whole write may take effect, at any time after its start. */
     UNKNOWN
 }

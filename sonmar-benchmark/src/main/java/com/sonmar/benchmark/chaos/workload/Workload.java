@@ -42,6 +42,7 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Writers writers;
     private final Readers readers;
+    private final TransferClient transfers;
 
     private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
@@ -69,7 +70,7 @@ public final class Workload implements AutoCloseable {
         this.gateways = new Gateways(gateways);
         this.random = new Random(options.seed());
         this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
-
+        this.transfers = new TransferClient(this.gateways, this::startTask, assertions::add);
         this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
@@ -82,6 +83,9 @@ public final class Workload implements AutoCloseable {
         executeWithRetries(
                 "INSERT INTO %s SELECT id, 0 FROM generate_series(0, %d) AS ids(id) ON CONFLICT (id) DO NOTHING"
                         .formatted(Table.COUNTERS.getSqlName(), Writers.COUNTER_COUNT - 1));
+        for (String sql : TransferClient.listSetupStatements()) {
+            executeWithRetries(sql);
+        }
         readAllTables();
         for (Operation.Type type : Operation.Type.values()) {
             Random typeRandom = new Random(random.nextLong());
@@ -128,6 +132,8 @@ public final class Workload implements AutoCloseable {
             }
         }
         readAllTables();
+        gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readTotals);
+        gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readLedger);
         return getHistory(readers.readAllEvents(random, options.recoveryTimeout()));
     }
 
@@ -222,6 +228,8 @@ public final class Workload implements AutoCloseable {
             case SCHEMA_CHANGE ->
                 new CatalogClient(gateways, Assertion.Subject.SCHEMA_CHANGE, assertions::add)
                         .runSchemaChanges(operationRandom);
+            case TRANSFER -> transfers.sendTransfer(operationRandom);
+            case TOTALS_READ -> gateways.sendOnce(operationRandom, transfers::readTotals);
             case MAINTENANCE -> {
                 String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
                 Table table = Writers.pickOne(operationRandom, Table.values());

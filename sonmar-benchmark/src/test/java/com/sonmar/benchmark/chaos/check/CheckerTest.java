@@ -75,6 +75,32 @@ class CheckerTest {
     }
 
     @Test
+    void rejectsPartlyStoredBatchWithUnknownOutcome() {
+        storeEvents(addBatch(Table.EVENTS).getFirst());
+        assertViolation(new AtomicWriteChecker(), "only 1 rows are stored");
+    }
+
+    @Test
+    void rejectsCutThatSplitsABatchOfEvents() {
+        storeEvents(addBatch(Table.EVENTS).toArray(Row[]::new));
+        addEventRead(2, 0);
+        addEventRead(4, 2);
+        assertThat(listViolations(new AtomicWriteChecker())).isEmpty();
+
+        addEventRead(3, 1);
+        assertViolation(new AtomicWriteChecker(), "only a part of write 0");
+    }
+
+    @Test
+    void rejectsCutThatSplitsABatchOfOrders() {
+        List<Row> rows = addBatch(Table.ORDERS);
+        StoredRow first = new StoredRow(rows.getFirst(), 0, 0);
+        addOrderRead(2, 1, first);
+        addOrderRead(3, 2, first, new StoredRow(rows.getLast(), 0, 1));
+        assertViolation(new AtomicWriteChecker(), "only a part of write 0");
+    }
+
+    @Test
     void rejectsLostEvent() {
         addEvent(1, Outcome.ACKNOWLEDGED);
         assertViolation(new LostWriteChecker(), "1 rows are missing");
@@ -319,6 +345,13 @@ class CheckerTest {
         Row row = new Row(id, writes.size(), interval.startMicros(), 0, 10);
         writes.add(new Write(row.writeId(), table, effect, List.of(row), interval, outcome, 1, ""));
         return row;
+    }
+
+    /** Adds a write of two rows in the first second, whose outcome is unknown. */
+    private List<Row> addBatch(Table table) {
+        List<Row> rows = List.of(new Row(1, 0, 0, 0, 10), new Row(2, 0, 0, 0, 10));
+        writes.add(new Write(0, table, Effect.INSERT, rows, createInterval(1), Outcome.UNKNOWN, -1, ""));
+        return rows;
     }
 
     private void storeEvents(Row... rows) {
