@@ -2,7 +2,6 @@ package com.sonmar.archive;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject.WriteLock;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
@@ -12,11 +11,13 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,13 @@ public final class ArchiveCommitter {
     private final TaskLease lease;
     private final ObjectLocations locations;
 
+    /** One attempt of the compare-and-set, with the semantics of {@link CatalogStore#commitArchive}. */
+    @FunctionalInterface
+    public interface PointerWriter {
+        CommitOutcome writePointer(
+                Predicate<Catalog> precondition, @Nullable ArchivePointer expectedPointer, ArchivePointer newPointer);
+    }
+
     public ArchiveCommitter(Archive archive, CatalogStore catalogStore, TaskLease lease, ObjectLocations locations) {
         this.archive = archive;
         this.catalogStore = catalogStore;
@@ -48,17 +56,26 @@ public final class ArchiveCommitter {
      * attempt is still in flight when it returns or throws.
      */
     public Catalog commitChange(TableEntry base, SnapshotChange change) {
-        return commitChange(base, change, List.of());
+        return commitChange(
+                base,
+                change,
+                (precondition, expectedPointer, newPointer) -> catalogStore.commitArchive(
+                        base.definition().id(),
+                        precondition,
+                        expectedPointer,
+                        newPointer,
+                        lease,
+                        change.isContentChange()));
     }
 
-    /** Like {@link #commitChange(TableEntry, SnapshotChange)}, but throws SQLSTATE 40001 if one of {@code locks} is removed first. */
-    public Catalog commitChange(TableEntry base, SnapshotChange change, List<WriteLock> locks) {
+    /** Like {@link #commitChange(TableEntry, SnapshotChange)}, with the caller's compare-and-set. */
+    public Catalog commitChange(TableEntry base, SnapshotChange change, PointerWriter writer) {
         long tableId = base.definition().id();
         TableEntry head = base;
         while (true) {
             checkApplicable(base, head, change);
             ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
-            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change, locks);
+            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change, writer);
             if (outcome instanceof CommitOutcome.Committed committed) {
                 return committed.catalog();
             }
@@ -72,26 +89,19 @@ public final class ArchiveCommitter {
                         "lease %s on table \"%s\" has ended, so it cannot commit",
                         lease.getId(), base.definition().name());
             }
-            checkNoConflict(head, latest.getWriteLocks().containsAll(locks), "a write stopped waiting for the commit");
         }
     }
 
     /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
-    private CommitOutcome sendUntilResolved(
-            TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change, List<WriteLock> locks) {
+    private static CommitOutcome sendUntilResolved(
+            TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change, PointerWriter writer) {
         while (true) {
-            CommitOutcome outcome = catalogStore.commitArchive(
-                    head.definition().id(),
-                    catalog -> catalog.getWriteLocks().containsAll(locks)
-                            && findEntryConflict(
-                                            base,
-                                            catalog.getTable(head.definition().id()),
-                                            change)
-                                    .isEmpty(),
+            CommitOutcome outcome = writer.writePointer(
+                    catalog -> findEntryConflict(
+                                    base, catalog.getTable(head.definition().id()), change)
+                            .isEmpty(),
                     head.archive(),
-                    pointer,
-                    lease,
-                    change.isContentChange());
+                    pointer);
             boolean isResolved = switch (outcome) {
                 case CommitOutcome.Committed _ -> true;
                 case CommitOutcome.Refused refused -> refused.reason() != CommitOutcome.Reason.METADATA_UNAVAILABLE;
@@ -148,7 +158,10 @@ public final class ArchiveCommitter {
                                         .findLedgerLocation()
                                         .equals(archive.loadSnapshot(base).findLedgerLocation()),
                         "an import added keys that the round may supersede");
-                checkFilesUnchanged(base, head, tiering.deletedRows().keySet());
+                Set<ArchiveFile> changedFiles =
+                        new HashSet<>(tiering.deletedRows().keySet());
+                tiering.addedFiles().forEach(added -> changedFiles.remove(added.file()));
+                checkFilesUnchanged(base, head, changedFiles);
             }
             case SnapshotChange.Compaction compaction -> checkFilesUnchanged(base, head, compaction.removedFiles());
             case SnapshotChange.Retention retention -> checkFilesUnchanged(base, head, retention.removedFiles());

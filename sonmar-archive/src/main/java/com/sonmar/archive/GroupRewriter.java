@@ -53,6 +53,7 @@ final class GroupRewriter {
     /** For each partition spec, an edit for each of the parent's groups, or one if it has none. */
     private final List<List<Edit>> editsBySpec = new ArrayList<>();
 
+    private final Set<String> addedPaths = new HashSet<>();
     private final Set<String> removedPaths = new HashSet<>();
 
     /** By the path of the data file. */
@@ -95,6 +96,7 @@ final class GroupRewriter {
 
     void addFile(WrittenFile written) {
         ArchiveFile file = written.file();
+        addedPaths.add(file.path());
         getEdit(file, Math.max(0, parent.findLastPossibleGroup(file)))
                 .addedFiles
                 .add(written);
@@ -112,9 +114,10 @@ final class GroupRewriter {
         files.forEach(file -> removedPaths.add(file.path()));
     }
 
-    /** Sets or replaces the deletion vectors of files of the parent. */
+    /** Sets or replaces the deletion vectors of files of the parent, and of files that have been added. */
     void setDeletionVectors(Map<ArchiveFile, DeleteFile> deletionVectors) {
-        findEdits(deletionVectors.keySet()).forEach((file, edit) -> edit.pathsWithNewDeletes.add(file.path()));
+        findEdits(Sets.filter(deletionVectors.keySet(), file -> !addedPaths.contains(file.path())))
+                .forEach((file, edit) -> edit.pathsWithNewDeletes.add(file.path()));
         deletionVectors.forEach((file, deletionVector) -> newDeletionVectors.put(file.path(), deletionVector));
     }
 

@@ -27,7 +27,7 @@ public sealed interface SnapshotChange {
     /**
      * Archives the log from {@code start} to {@code end}.
      *
-     * @param deletedRows for each existing file that the range deletes from, all its deleted rows, the earlier ones too
+     * @param deletedRows for each existing or added file that the range deletes from, all its deleted rows, the earlier ones too
      * @param coveredTime {@code end} includes every write acknowledged before it; null keeps the parent's
      */
     record Tiering(

@@ -53,8 +53,8 @@ final class SnapshotWriter {
         Map<ArchiveFile, DeleteFile> deletionVectors = writeDeletionVectors(change.deletedRows());
         GroupRewriter rewriter = new GroupRewriter(parentSnapshot, manifests, locations, archive.getManifestMemory());
         rewriter.removeFiles(change.removedFiles());
-        rewriter.setDeletionVectors(deletionVectors);
         change.addedFiles().forEach(rewriter::addFile);
+        rewriter.setDeletionVectors(deletionVectors);
         List<FileGroup> groups = rewriter.writeGroups();
         List<ManifestFile> manifestFiles =
                 groups.stream().flatMap(group -> group.getManifests().stream()).toList();

@@ -146,8 +146,12 @@ public final class GatewayNode implements RoleService {
                 .register(context.meterRegistry());
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
-        IcebergCatalog icebergCatalog =
-                new IcebergCatalog(services, archive, metadata.getClusterInfo().getObjectPrefix(), settings);
+        IcebergCatalog icebergCatalog = new IcebergCatalog(
+                services,
+                new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
+                archive,
+                metadata.getClusterInfo().getObjectPrefix(),
+                settings);
         context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits, queryMemory));
     }
 

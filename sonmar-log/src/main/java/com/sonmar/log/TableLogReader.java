@@ -1,7 +1,11 @@
 package com.sonmar.log;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.entry.RowChanges;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -55,6 +59,26 @@ public record TableLogReader(LogReader log, long tableId, int shard) {
             }
         }
         return position;
+    }
+
+    /** Returns whether {@code table} has a row change, which no TRUNCATE has removed, between two cuts. */
+    public static boolean hasRowChanges(LogReader log, TableDefinition table, List<Long> starts, List<Long> ends) {
+        AtomicBoolean isFound = new AtomicBoolean();
+        for (int shard = 0; shard < ends.size(); shard++) {
+            TableLogReader reader = new TableLogReader(log, table.id(), shard);
+            long end = ends.get(shard);
+            for (long position = starts.get(shard); position < end && !isFound.get(); ) {
+                position = reader.readRange(
+                        position,
+                        end,
+                        1,
+                        result -> isFound.set(result.entries().stream()
+                                .anyMatch(entry -> entry.position() < end
+                                        && entry.rowCount() > 0
+                                        && !RowChanges.isTruncated(table, entry))));
+            }
+        }
+        return isFound.get();
     }
 
     private ReservedRead startRead(long position, Duration maxWait) {

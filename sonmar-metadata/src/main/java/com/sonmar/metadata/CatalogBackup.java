@@ -7,13 +7,33 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What rebuilds one catalog version and the versions of its saved cuts.
  *
  * @param versions the changes that those versions contain, in ascending order; the last one is the backup's version
+ * @param cut null in a backup of a release without a commit shard, and in that of an empty cluster
  */
-public record CatalogBackup(ClusterInfo cluster, List<Version> versions) {
+public record CatalogBackup(
+        ClusterInfo cluster,
+        List<Version> versions,
+        @Nullable LogCut cut) {
+    /**
+     * The log at a commit record whose last barrier is the backup's content version.
+     *
+     * @param needsDisks whether the object store lacks entries before {@code positions}, as it does right after a restore from disks
+     */
+    public record LogCut(List<Long> positions, List<RegisterCopy> registers, boolean needsDisks) {}
+
+    public CatalogBackup(ClusterInfo cluster, List<Version> versions) {
+        this(cluster, versions, null);
+    }
+
+    public CatalogBackup withCut(LogCut newCut) {
+        return new CatalogBackup(cluster, versions, newCut);
+    }
+
     /** The change that created the catalog version {@code number}. */
     public record Version(long number, long contentVersion, CatalogEdit edit) {}
 
@@ -40,7 +60,7 @@ public record CatalogBackup(ClusterInfo cluster, List<Version> versions) {
                 .flatMap(List::stream)
                 .forEach(change -> merged.put(change.number(), dropLaterIdleTables(change)));
         versions.forEach(change -> merged.put(change.number(), change));
-        return new CatalogBackup(cluster, List.copyOf(merged.values()));
+        return new CatalogBackup(cluster, List.copyOf(merged.values()), cut);
     }
 
     /**
@@ -58,6 +78,7 @@ public record CatalogBackup(ClusterInfo cluster, List<Version> versions) {
         return new CatalogBackup(
                 cluster,
                 Stream.concat(versions.stream(), Stream.of(new Version(number, number, edit)))
-                        .toList());
+                        .toList(),
+                cut);
     }
 }

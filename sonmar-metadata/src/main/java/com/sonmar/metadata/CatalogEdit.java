@@ -1,6 +1,8 @@
 package com.sonmar.metadata;
 
 import com.sonmar.common.schema.CatalogObject;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,21 @@ public record CatalogEdit(
 
     public static CatalogEdit forTable(TableEntry entry) {
         return new CatalogEdit(entry.definition().id(), entry, null);
+    }
+
+    /** Returns the edit of {@link CatalogStore#commitArchive}, or throws {@link CommitOutcome.RefusedException}. */
+    public static CatalogEdit forArchive(
+            Catalog catalog,
+            long tableId,
+            Predicate<Catalog> precondition,
+            @Nullable ArchivePointer expectedPointer,
+            ArchivePointer newPointer) {
+        TableEntry entry = catalog.findTable(tableId)
+                .orElseThrow(() -> new CommitOutcome.RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
+        if (!Objects.equals(entry.archive(), expectedPointer) || !precondition.test(catalog)) {
+            throw new CommitOutcome.RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
+        }
+        return forTable(entry.withArchive(newPointer));
     }
 
     public static CatalogEdit forObject(CatalogObject object) {

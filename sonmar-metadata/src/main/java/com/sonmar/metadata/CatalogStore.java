@@ -99,8 +99,8 @@ public interface CatalogStore {
     /** Returns the horizon as of the last {@link #readHistory} or later, without a remote call. */
     long getCachedHorizon();
 
-    /** Returns a backup of the latest version, with a linearizable read. */
-    CatalogBackup createBackup(ClusterInfo cluster);
+    /** Returns a backup of {@code version}, or throws SQLSTATE 72000 if that is behind the horizon. */
+    CatalogBackup createBackup(ClusterInfo cluster, long version);
 
     /** Returns the commits of content changes above {@code startVersion} and up to {@code endVersion} that this process knows, in order. */
     List<CommitCopy> copyCommits(long startVersion, long endVersion);

@@ -11,13 +11,15 @@ import java.util.NavigableMap;
  *     behind the horizon
  * @param saved the entry in each saved cut that has the table
  * @param isIdle whether the start positions of the first retained entry are its coverage
+ * @param existsAtHorizon whether the catalog version of the horizon has the table
  */
 public record TableHistory(
         long tableId,
         NavigableMap<Long, TableEntry> expired,
         List<TableEntry> retained,
         List<SavedEntry> saved,
-        boolean isIdle) {
+        boolean isIdle,
+        boolean existsAtHorizon) {
     /** What a saved cut reads of a table: the snapshot of {@code entry}, and the log from there to {@code endPositions}. */
     public record SavedEntry(TableEntry entry, List<Long> endPositions) {}
 }

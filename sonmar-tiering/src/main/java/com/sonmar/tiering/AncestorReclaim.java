@@ -50,6 +50,15 @@ public final class AncestorReclaim {
         Futures.sleep(heartbeatInterval.multipliedBy(2));
         checkOtherLogsUnused();
 
+        if (new BackupSelector(store, cluster.clusterId())
+                                .getBackup(cluster.logId())
+                                .cut()
+                        instanceof CatalogBackup.LogCut cut
+                && cut.needsDisks()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "cannot reclaim objects before log %s has a backup of its own; call sonmar.backup() first",
+                    cluster.logId());
+        }
         BackupStore backups = new BackupStore(store);
         for (ClusterInfo.Ancestor ancestor : cluster.ancestors()) {
             backups.listBackups(cluster.clusterId(), ancestor.logId())

@@ -73,7 +73,7 @@ final class BackupSelector {
     CatalogBackup getBackup(String logId) {
         CatalogBackup backup = backupsByLogId.get(logId);
         checkNotCorrupt(name -> (name.logId() == null || name.logId().equals(logId))
-                && (backup == null || name.version() >= backup.getVersion()));
+                && (backup == null || BackupName.OLDEST_FIRST.compare(name, BackupName.of(backup)) >= 0));
         if (backup == null) {
             throw SqlState.UNDEFINED_FILE.toException(
                     "cluster %s has no backup of log %s, only of %s", clusterId, logId, getLogIds());
@@ -161,9 +161,8 @@ final class BackupSelector {
     private boolean tryReadBackups(ObjectStore store, List<BackupName> names) {
         backupsByLogId.clear();
         errorsByCorruptName.clear();
-        for (BackupName name : names.stream()
-                .sorted(Comparator.comparingLong(BackupName::version).reversed())
-                .toList()) {
+        for (BackupName name :
+                names.stream().sorted(BackupName.OLDEST_FIRST.reversed()).toList()) {
             try {
                 if (name.logId() == null || !backupsByLogId.containsKey(name.logId())) {
                     CatalogBackup backup = name.readBackup(store);

@@ -3,9 +3,9 @@ package com.sonmar.tiering;
 import com.google.common.collect.Maps;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.restore.RecoveredLog;
 import com.sonmar.log.restore.RecoveredShard;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
@@ -20,11 +20,7 @@ import com.sonmar.metadata.Role;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.RpcClient;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a cluster's metadata from a log's newest backup in the object store, and from the disks of the log nodes that are running.
- * Those hold the later entries, catalog commits and registers.
+ * The backup is one cut, and the disks hold the later commits.
  *
  * <p>The result is a new log with its own key prefix. Nothing under the prefix of the source log is written or deleted, so
  * that log may still run, and can be restored again.
@@ -45,11 +41,13 @@ public final class ClusterRestore {
     private final ObjectStore store;
     private final ZooKeeperMetadataClient metadata;
     private final ClusterInfo.Ancestor source;
+    private final BackupListing listing;
     private final LogDisks disks;
     private final CatalogBackup backup;
     private final long maxUsedVersion;
     private final Catalog catalog;
     private final RestoredLog log;
+    private final RecoveredLog recovered;
     private final List<SavedCut> incompleteCuts = new ArrayList<>();
     private final List<String> lostObjects;
     private final List<String> lostIndexes;
@@ -90,15 +88,16 @@ public final class ClusterRestore {
                     "the backup has %d shards; create the metadata nodes with %s=%1$d",
                     stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
-        BackupListing listing = BackupListing.readListing(store, stored, base -> LogDisks.scanDisks(rpc, nodes, base));
+        listing = BackupListing.readListing(store, stored, base -> LogDisks.scanDisks(rpc, nodes, base));
         source = backups.readAncestor(listing.stored());
         laterLogIds = backups.listStartedDescendants(stored);
         disks = listing.disks();
-        backup = listing.backup();
+        backup = listing.buildBackup();
         maxUsedVersion = Math.max(backup.getVersion(), backups.getMaxVersion());
         catalog = backup.buildCatalog(backup.getVersion());
         log = new RestoredLog(store, listing, catalog);
-        log.requireEntries(catalog, log.getEndPositions());
+        recovered = log.getRecovered();
+        log.requireEntries(catalog, recovered.endPositions());
         for (SavedCut cut : catalog.getSavedCuts()) {
             if (isComplete(cut)) {
                 log.requireEntries(backup.buildCatalog(cut.catalogVersion()), cut.positions());
@@ -129,12 +128,12 @@ public final class ClusterRestore {
      */
     public void restoreCluster(Predicate<RegisterCopy> isIdle, Consumer<String> report) {
         List<Replica> nodes = disks.listNodes();
-        boolean isSuperseded = !nodes.isEmpty() && log.describeLoss().isEmpty();
+        boolean isSuperseded = !nodes.isEmpty() && recovered.lossReason() == null;
         ClusterInfo cluster = new ClusterInfo(
                 backup.cluster().clusterId(),
                 backup.cluster().shardCount(),
                 UUID.randomUUID().toString(),
-                log.getEndPositions(),
+                recovered.endPositions(),
                 Stream.concat(
                                 backup.cluster().ancestors().stream(),
                                 Stream.of(isSuperseded ? source.markSuperseded() : source))
@@ -145,19 +144,21 @@ public final class ClusterRestore {
             restored = restored.withEdit(restored.getVersion() + 1, CatalogEdit.forRemoval(cut.id()));
             report.accept("Dropped the saved cut " + cut.name() + ": part of it is lost.");
         }
-        List<RegisterBackups.Backup> registers = recoverRegisters(isIdle, report);
+        List<RegisterCopy> registers =
+                new RestoredRegisters(store, listing, log, catalog).selectRegisters(isIdle, report);
+        restored = restored.withCut(new CatalogBackup.LogCut(recovered.endPositions(), registers, needsDisks()));
 
         // The backup makes the new log a source of later restores, so everything that those read precedes it.
         log.copySegments(new OffloadStore(store, cluster));
         disks.addLogId(cluster.logId());
-        registers.forEach(new RegisterBackups(store, cluster)::writeBackup);
+
         new BackupStore(store).writeBackup(restored);
         metadata.restoreCatalog(
                 restored,
-                registers.stream().map(RegisterBackups.Backup::register).toList(),
+                registers,
                 nodes.isEmpty()
                         ? List.of()
-                        : log.getShards().stream()
+                        : recovered.shards().stream()
                                 .map(shard -> shard.toRecord(nodes).encode())
                                 .toList());
         if (!nodes.isEmpty()) {
@@ -180,10 +181,10 @@ public final class ClusterRestore {
         List<String> losses = new ArrayList<>();
         if (disks.inventories().isEmpty()) {
             losses.add("No log node is running, so only what the object store holds is restored.");
-        } else {
-            log.describeLoss().ifPresent(loss -> losses.add("Acknowledged writes may be missing from " + loss + "."));
+        } else if (recovered.lossReason() != null) {
+            losses.add("Acknowledged writes may be missing from " + recovered.lossReason() + ".");
         }
-        List<Integer> shards = log.getShards().stream()
+        List<Integer> shards = recovered.shards().stream()
                 .filter(RecoveredShard::hasLostKeys)
                 .map(RecoveredShard::shard)
                 .toList();
@@ -202,18 +203,24 @@ public final class ClusterRestore {
             losses.add("Indexes of the offloaded log are corrupt, so their entries are not restored: " + lostIndexes
                     + ".");
         }
+        if (!log.getLostRanges().isEmpty()) {
+            losses.add(
+                    "Neither the offloaded log nor a disk has these positions, so tables may lack parts of transactions: "
+                            + log.getLostRanges() + ".");
+        }
         return losses;
     }
 
     /** Returns whether a table or a dropped saved cut may need an entry of {@code range} that the log lacks. */
     private boolean mayLackEntries(SegmentRange range) {
-        return !log.coversRange(range)
+        return range.start() < recovered.endPositions().get(range.shard())
+                && !log.coversRange(range)
                 && (!incompleteCuts.isEmpty()
                         || catalog.getTables().stream().anyMatch(table -> !log.coversRange(range, table)));
     }
 
     private boolean isComplete(SavedCut cut) {
-        boolean hasCatalog = disks.listCommits().stream()
+        boolean hasCatalog = listing.commits().stream()
                 .filter(commit -> commit.cutVersions() == null)
                 .flatMap(commit -> commit.versions().stream())
                 .noneMatch(change -> change.edit().id() == cut.id());
@@ -222,44 +229,11 @@ public final class ClusterRestore {
                         .allMatch(table -> log.hasEntries(table, cut.positions()));
     }
 
-    /** Returns, as version 0, the registers of the Kafka sources that can continue with no record missing or repeated. */
-    private List<RegisterBackups.Backup> recoverRegisters(Predicate<RegisterCopy> isIdle, Consumer<String> report) {
-        Map<String, RegisterBackups.Backup> newest = new HashMap<>();
-        Stream.concat(
-                        new RegisterBackups(store, backup.cluster()).readBackups().stream(),
-                        disks.streamRegisters()
-                                .map(register -> new RegisterBackups.Backup(register, log.getEndPositions())))
-                .sorted(Comparator.comparingInt(copy -> copy.register().version()))
-                .forEach(copy -> newest.put(
-                        copy.register().name(),
-                        new RegisterBackups.Backup(
-                                new RegisterCopy(
-                                        copy.register().name(),
-                                        0,
-                                        copy.register().value()),
-                                copy.positions())));
-        List<RegisterBackups.Backup> recovered = new ArrayList<>();
-        for (KafkaSource source : catalog.getKafkaSources()) {
-            Collection<RegisterBackups.Backup> copies = Maps.filterKeys(
-                            newest, name -> name.startsWith(source.streamName()))
-                    .values();
-            if (!copies.isEmpty() && copies.stream().allMatch(copy -> matchesRows(source, copy, isIdle))) {
-                recovered.addAll(copies);
-            } else {
-                report.accept(
-                        "The offsets of Kafka source " + source.name() + " are lost: drop it and create it again.");
-            }
-        }
-        return recovered;
-    }
-
-    /** Only a complete log can deduplicate a batch in progress, and an incomplete disk may have rows without their register. */
-    private boolean matchesRows(KafkaSource source, RegisterBackups.Backup copy, Predicate<RegisterCopy> isIdle) {
-        if (!disks.inventories().isEmpty()) {
-            return log.describeLoss().isEmpty();
-        }
-        return isIdle.test(copy.register())
-                && log.hasEntries(catalog.getTable(source.tableId()), copy.positions())
-                && log.hasEntries(catalog.getTable(source.errorTableId()), copy.positions());
+    /** Returns whether the restored log has entries that only the disks hold. */
+    private boolean needsDisks() {
+        return !disks.inventories().isEmpty()
+                && !(listing.stored().cut() instanceof CatalogBackup.LogCut cut
+                        && !cut.needsDisks()
+                        && cut.positions().equals(recovered.endPositions()));
     }
 }

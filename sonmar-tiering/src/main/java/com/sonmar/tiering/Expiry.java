@@ -10,50 +10,46 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Deletes the log entries and dropped tables that no catalog version at or above the horizon and no saved cut needs.
- * Each step is idempotent and safe on any number of nodes at once.
+ * Trims the log and deletes dropped tables, each time after a backup. Every trimmed position is thus offloaded or unneeded. Each step
+ * is idempotent and safe on any number of nodes at once.
  */
-final class Expiry {
-
-    private final TieringContext context;
-
-    Expiry(TieringContext context) {
-        this.context = context;
-    }
-
-    /** Advances the horizon, backs up the catalog, and trims the log and deletes the dropped tables behind the horizon. */
+record Expiry(TieringContext context) {
+    /** Advances the horizon, backs up the cluster, and deletes what no catalog version from the horizon on and no saved cut needs. */
     void expireSharedState() {
         context.storeVerifier().verifyStore();
-        long horizon = context.advanceHorizon();
-        List<TableHistory> histories = context.backups().readBackedUpHistory(context.metadata());
-        // The backup precedes the steps that one shard or table can fail.
-        context.backUpLatestCatalog();
-        trimLog(new LogRetention(horizon, histories, context.archive()));
-        for (TableHistory history : histories) {
+        context.advanceHorizon();
+        LogRetention retention = context.backups().writeBackup(false);
+        List<Integer> shards =
+                IntStream.range(0, context.log().getShardCount()).boxed().toList();
+        List<Long> trimPositions = TaskGroup.mapConcurrently(
+                shards, shards.size(), shard -> Futures.getResult(context.log().readTrimPosition(shard)));
+        List<Long> neededPositions = retention.findFirstNeededCut(trimPositions);
+        if (!neededPositions.equals(trimPositions)) {
+            Futures.getResult(context.log().trim(neededPositions));
+        }
+        try (TaskGroup deletions = new TaskGroup(LogOffloader.SHARD_PARALLELISM)) {
+            shards.forEach(
+                    shard -> deletions.submit(() -> context.offloadStore().deleteSegments(shard, retention)));
+            deletions.awaitCompletion();
+        }
+        context.offloadStore().getCuts().deleteCutsBefore(retention.firstPositions());
+        for (TableHistory history : context.backups().readBackedUpHistory()) {
             if (history.retained().isEmpty() && !history.expired().isEmpty() && !hasWriter(history.tableId())) {
                 context.createCollector(history.tableId(), Optional::empty).sweepObjects();
             }
         }
     }
 
+    /** Trims the log to an earlier cut, so that neither a stalled table nor {@code cut.retention} fills the log nodes' disks. */
+    void trimOffloadedLog(List<Long> cutPositions) {
+        context.backups().writeBackup(true);
+        context.storeVerifier().verifyStore();
+        Futures.getResult(context.log().trim(cutPositions));
+    }
+
     private boolean hasWriter(long tableId) {
         return Stream.of(TaskNames.getTieringTask(tableId), TaskNames.getImportTask(tableId))
                 .anyMatch(taskName ->
                         context.metadata().getTaskLeases().findHolder(taskName).isPresent());
-    }
-
-    private void trimLog(LogRetention retention) {
-        try (TaskGroup shards = new TaskGroup(LogOffloader.SHARD_PARALLELISM)) {
-            IntStream.range(0, context.log().getShardCount())
-                    .forEach(shard -> shards.submit(() -> {
-                        long trimPosition = Futures.getResult(context.log().readTrimPosition(shard));
-                        long position = retention.findFirstNeededPosition(shard, trimPosition);
-                        if (position > trimPosition) {
-                            Futures.getResult(context.log().trim(shard, position));
-                        }
-                        context.offloadStore().deleteSegments(shard, retention);
-                    }));
-            shards.awaitCompletion();
-        }
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.tiering;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.TableActivity;
@@ -15,6 +16,7 @@ import java.util.Optional;
 
 /** Finds the unpaused tables that have no entries beyond their archive, with no remote call for each. Thread-safe. */
 final class IdleTableDetector {
+    private final LogClient log;
     private final Archive archive;
     private final RecentValue<Observation> observations;
 
@@ -22,6 +24,7 @@ final class IdleTableDetector {
     private record Observation(Instant time, TableActivity activity) {}
 
     IdleTableDetector(LogClient log, Archive archive) {
+        this.log = log;
         this.archive = archive;
         observations = new RecentValue<>(
                 new Observation(Instant.EPOCH, TableActivity.createEmpty(log.getShardCount())),
@@ -37,8 +40,9 @@ final class IdleTableDetector {
     /** Advances the coverage of all idle tables with at most one catalog version, so that the log can be trimmed. */
     void advanceIdleTables(CatalogStore catalogStore) {
         Catalog catalog = catalogStore.readLatest();
+        // The observation reaches this cut in every shard, but its own ends are not a cut.
+        List<Long> ends = Futures.getResult(log.runCutRound()).positions();
         Observation observation = observations.getValue(Duration.ZERO);
-        List<Long> ends = observation.activity().getEndPositions();
         List<TableEntry> idleTables = catalog.getTables().stream()
                 .filter(table -> isIdle(table, observation.activity()))
                 .toList();

@@ -2,6 +2,7 @@ package com.sonmar.tiering;
 
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.log.restore.RestoreProtocol.EntryRange;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.ClusterInfo;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The backup of catalog version 0, for a cluster that lost its metadata before its first backup. Its disks have all later commits. */
@@ -51,7 +53,7 @@ final class InitialBackup {
         if (!startedClusterIds.contains(backup.cluster().clusterId())) {
             checkStoreUnreached(store, disks, backup.cluster(), requestedClusterId == null && !names.isEmpty());
         }
-        checkDisks(disks, backup.cluster());
+        checkDisks(disks, backup);
         new BackupStore(store).writeBackup(backup);
         return Optional.of(backup.cluster().clusterId());
     }
@@ -71,8 +73,24 @@ final class InitialBackup {
         }
     }
 
-    /** Throws unless {@code disks} have the start of each shard of {@code cluster}, and no other shard. */
-    private static void checkDisks(LogDisks disks, ClusterInfo cluster) {
+    /** Throws unless {@code disks} have the start of the log of {@code cluster}, and no other shard. */
+    private static void checkDisks(LogDisks disks, CatalogBackup backup) {
+        ClusterInfo cluster = backup.cluster();
+        Optional<Integer> commitShard = disks.inventories().stream()
+                .flatMap(disk -> Stream.ofNullable(disk.commitShard()))
+                .findAny();
+        if (commitShard.isEmpty()) {
+            checkLegacyDisks(disks, cluster);
+        } else if (commitShard.get() != CommitRecord.getCommitShard(cluster.shardCount())
+                || disks.replayRecords(backup).isEmpty()) {
+            throw SqlState.UNDEFINED_FILE.toException(
+                    "there is no backup of cluster %s, and the disks lack the first commit record of a log with %s=%d; theirs has %d shards",
+                    cluster.clusterId(), MetadataSettings.SHARD_COUNT.key(), cluster.shardCount(), commitShard.get());
+        }
+    }
+
+    /** Without a commit shard, each shard has a barrier from the first table on. */
+    private static void checkLegacyDisks(LogDisks disks, ClusterInfo cluster) {
         List<EntryRange> ranges = disks.inventories().stream()
                 .flatMap(disk -> disk.ranges().stream())
                 .toList();

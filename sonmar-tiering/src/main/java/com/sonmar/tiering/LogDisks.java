@@ -3,6 +3,8 @@ package com.sonmar.tiering;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.restore.CommitReplay;
+import com.sonmar.log.restore.RecoveredLog;
 import com.sonmar.log.restore.RestoreProtocol;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import com.sonmar.log.restore.RestoreProtocol.LogIds;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -66,13 +69,30 @@ record LogDisks(RpcClient rpc, List<Inventory> inventories) {
         return inventories.stream().map(Inventory::node).toList();
     }
 
-    /** Returns the commits after the backup, some repeatedly. */
-    List<CommitCopy> listCommits() {
+    Optional<RecoveredLog> replayRecords(CatalogBackup backup) {
+        return new CommitReplay(
+                        backup,
+                        inventories,
+                        (disk, range) -> Futures.getResult(
+                                        rpc.call(disk.node().address(), RestoreProtocol.READ_RECORDS, range, TIMEOUT))
+                                .values())
+                .replayRecords();
+    }
+
+    /** Returns the index of the first staged part of {@code shard}, before which its positions equal its indexes. */
+    long findFirstPartIndex(int shard) {
+        return inventories.stream()
+                .mapToLong(disk -> disk.firstPartIndexesByShard().getOrDefault(shard, Long.MAX_VALUE))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Returns the commits after the backup that a release without a commit shard has stored, some repeatedly. */
+    List<CommitCopy> listLegacyCommits() {
         return inventories.stream().flatMap(disk -> disk.commits().stream()).toList();
     }
 
-    /** Returns each disk's newest copy of each register. */
-    Stream<RegisterCopy> streamRegisters() {
+    /** Returns each disk's newest copy of each register that such a release has stored. */
+    Stream<RegisterCopy> streamLegacyRegisters() {
         return inventories.stream().flatMap(disk -> disk.registers().stream());
     }
 

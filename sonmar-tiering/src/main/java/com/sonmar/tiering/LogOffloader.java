@@ -1,38 +1,38 @@
 package com.sonmar.tiering;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.log.CutPositions;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
-import com.sonmar.logoffload.SegmentRetention;
-import com.sonmar.metadata.Catalog;
+import com.sonmar.rpc.RpcMethod;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Copies old entries to the object store and then trims them, so that neither a stalled table nor {@code cut.retention}
- * fills the log nodes' disks. Every trimmed position is thus offloaded or unneeded. Any number of nodes may run it at once.
- */
+/** Copies the needed entries up to a cut to the object store, with all tiering nodes. Any number of nodes may run it at once. */
 final class LogOffloader {
-    /** Also bounds the checkpoints that the log nodes write at once. */
+    static final RpcMethod<CopyRequest, Boolean> COPY_SHARDS =
+            new RpcMethod<>("tiering.copy-shards", CopyRequest.class, Boolean.class);
+
     static final int SHARD_PARALLELISM = 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogOffloader.class);
+    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
     private static final int MAX_READ_BYTES = 4 << 20;
 
@@ -40,148 +40,77 @@ final class LogOffloader {
     private static final long SEGMENT_BYTES =
             Math.min(MAX_SEGMENT_BYTES, Runtime.getRuntime().maxMemory() / (15 * SHARD_PARALLELISM));
 
-    private final TieringContext context;
     private final LogClient walClient;
-    private final Runnable backUpRegisters;
-    private final IntPredicate isAssignedShard;
+    private final OffloadStore store;
+    private final TieringPeers peers;
+    private final Counter offloadedBytes;
 
-    /** The committed ends at the previous successful run; empty before it. */
-    private List<Long> previousEnds = List.of();
+    /** The untrimmed segments that this process has written from the log or compared with it. */
+    private final Set<SegmentRange> matchingSegments = ConcurrentHashMap.newKeySet();
 
-    private record Segment(SegmentRange range, List<DataEntry> entries) {}
+    /** @param repairsSegments whether stored segments are checked too, as they must be before the log is trimmed */
+    record CopyRequest(
+            List<Integer> shards, List<Long> endPositions, LogRetention retention, boolean repairsSegments) {}
 
-    LogOffloader(TieringContext context, LogClient walClient, Runnable backUpRegisters, IntPredicate isAssignedShard) {
-        this.backUpRegisters = backUpRegisters;
-        this.context = context;
+    LogOffloader(LogClient walClient, OffloadStore store, TieringPeers peers, MeterRegistry meterRegistry) {
         this.walClient = walClient;
-        this.isAssignedShard = isAssignedShard;
+        this.store = store;
+        this.peers = peers;
+        offloadedBytes = meterRegistry.counter("sonmar.log.offloaded.bytes");
     }
 
-    /** Offloads what was already committed at the previous call. */
-    void offloadOldEntries() {
-        List<Long> currentEnds = Futures.getResult(walClient.runCutRound()).positions();
-        List<Long> ends = previousEnds;
-        int[] shards = IntStream.range(0, ends.size()).filter(isAssignedShard).toArray();
-        if (shards.length > 0) {
-            processShards(shards, (retention, shard) -> {
-                if (copyShard(shard, ends.get(shard), retention)) {
-                    context.storeVerifier().verifyStore();
-                    Futures.getResult(walClient.trim(shard, ends.get(shard)));
-                }
-            });
-        }
-        previousEnds = currentEnds;
+    /** Returns once the store has every entry before {@code cut} that {@code retention} needs. It trims nothing. */
+    void copyLog(CutPositions cut, LogRetention retention, boolean repairsSegments) {
+        peers.runRequests(
+                COPY_SHARDS,
+                Maps.transformValues(
+                        peers.assignShards(cut.positions().size(), 0),
+                        shards -> new CopyRequest(shards, cut.positions(), retention, repairsSegments)),
+                COPY_TIMEOUT,
+                this::copyShards);
+        store.getCuts().writeCut(cut);
     }
 
-    /** Stores the catalog, the registers and the committed entries of all shards. It trims nothing, so readers are unaffected. */
-    void copyAllEntries() {
-        context.storeVerifier().verifyStore();
-        // A restore uses a register only with the log up to the positions that were stored with it.
-        backUpRegisters.run();
-        List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
-        processShards(IntStream.range(0, ends.size()).toArray(), (retention, shard) -> {
-            copyShard(shard, ends.get(shard), retention);
-            context.offloadStore().deleteCorruptBackupIndexes(shard, ends.get(shard));
-        });
-        context.backups().repairBackup(context.metadata());
-        context.storeVerifier().writeHeartbeat();
-    }
-
-    /**
-     * Stores the registers, and the untiered entries that were committed before {@code catalog} was read, for the backup of
-     * {@code catalog} and later ones. It trims nothing.
-     */
-    synchronized void copyEntriesOfBackup(Catalog catalog) {
-        List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
-        backUpRegisters.run();
-        List<List<Long>> coverages = catalog.getTables().stream()
-                .map(table -> LogRetention.loadPositions(table, context.archive()))
-                .toList();
-        runForShards(IntStream.range(0, ends.size()).toArray(), shard -> {
-            long start = coverages.stream()
-                    .mapToLong(coverage -> coverage.get(shard))
-                    .reduce(ends.get(shard), Math::min);
-            copyRangeOfBackup(new SegmentRange(shard, start, ends.get(shard)), catalog.getVersion());
-        });
-    }
-
-    /**
-     * Stops at an entry of a catalog version above {@code version}, which the backup would misread. It was appended after the
-     * catalog was read, and so was the rest of the shard.
-     */
-    private void copyRangeOfBackup(SegmentRange range, long version) {
-        int shard = range.shard();
-        OffloadStore store = context.offloadStore().forBackup(version);
-        long trimPosition = Futures.getResult(walClient.readTrimPosition(shard));
-        try {
-            for (long position = store.findFirstGap(shard, Math.max(range.start(), trimPosition));
-                    position < range.end(); ) {
-                // The copy of a register has the maximum version.
-                Segment segment = readSegment(
-                        new SegmentRange(shard, position, range.end()),
-                        SEGMENT_BYTES,
-                        entry -> entry.catalogVersion() > version && entry.catalogVersion() != Long.MAX_VALUE);
-                if (segment.range().end() == position) {
-                    return;
-                }
-                // A cut of an earlier version may still be saved, and needs the entries of other tables.
-                position = writeSegment(store, segment, SegmentRetention.ALL);
-            }
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
-                throw e;
-            }
-            // Another job has trimmed the entries, so they are stored or unneeded.
-            copyRangeOfBackup(range, version);
-        }
-    }
-
-    /** Runs one at a time, which bounds the memory of the segments. */
-    private synchronized void processShards(int[] shards, ObjIntConsumer<LogRetention> action) {
-        context.storeVerifier().verifyStore();
-        long horizon = context.advanceHorizon();
-        LogRetention retention =
-                new LogRetention(horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
-        // A restore must know the tables, schemas and registers of all offloaded entries.
-        context.backUpLatestCatalog();
-        backUpRegisters.run();
-        runForShards(shards, shard -> action.accept(retention, shard));
-    }
-
-    private static void runForShards(int[] shards, IntConsumer action) {
+    /** Runs one request at a time, which bounds the memory of the segments. */
+    synchronized boolean copyShards(CopyRequest request) {
         try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
-            Arrays.stream(shards).forEach(shard -> tasks.submit(() -> action.accept(shard)));
+            request.shards().forEach(shard -> tasks.submit(() -> copyShard(shard, request)));
             tasks.awaitCompletion();
         }
+        return true;
     }
 
-    /** Stores the needed entries before {@code endPosition}, and returns whether the log nodes have any. */
-    private boolean copyShard(int shard, long endPosition, LogRetention retention) {
+    private void copyShard(int shard, CopyRequest request) {
+        LogRetention retention = request.retention();
         long trimPosition = Futures.getResult(walClient.readTrimPosition(shard));
+        matchingSegments.removeIf(segment -> segment.shard() == shard && segment.end() <= trimPosition);
         long start = retention.findFirstNeededPosition(shard, trimPosition);
-        if (start >= endPosition) {
-            return false;
+        long end = request.endPositions().get(shard);
+        if (start >= end) {
+            return;
         }
         try {
-            repairSegments(new SegmentRange(shard, start, endPosition), retention);
-            for (long position = context.offloadStore().findFirstGap(shard, start); position < endPosition; ) {
-                position = writeSegment(new SegmentRange(shard, position, endPosition), SEGMENT_BYTES, retention);
+            if (request.repairsSegments()) {
+                repairSegments(new SegmentRange(shard, start, end), retention);
             }
-            return true;
+            List<SegmentRange> segments = store.listRanges(shard);
+            for (long position = SegmentRange.findFirstGap(segments, start); position < end; ) {
+                position = SegmentRange.findFirstGap(
+                        segments, writeSegment(new SegmentRange(shard, position, end), SEGMENT_BYTES, retention));
+            }
         } catch (SonmarException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD
-                    && (e.getState() != SqlState.UNDEFINED_FILE
-                            || Futures.getResult(walClient.readTrimPosition(shard)) == trimPosition)) {
+            if ((e.getState() != SqlState.SNAPSHOT_TOO_OLD && e.getState() != SqlState.UNDEFINED_FILE)
+                    || Futures.getResult(walClient.readTrimPosition(shard)) == trimPosition) {
                 throw e;
             }
             // Another job has trimmed the entries, so they are stored or unneeded, and may have deleted their segment.
-            return copyShard(shard, endPosition, retention);
+            copyShard(shard, request);
         }
     }
 
     /** Compares the segments that overlap {@code range} with the log, which is trimmed on their word. */
     private void repairSegments(SegmentRange range, LogRetention retention) {
-        OffloadStore store = context.offloadStore();
+
         List<SegmentRange> segments = listSegments(range);
         // The deletion of an index can uncover a shorter segment with the same start.
         while (deleteWrongIndexes(segments, range.start())) {
@@ -197,36 +126,49 @@ final class LogOffloader {
     }
 
     private List<SegmentRange> listSegments(SegmentRange range) {
-        return context.offloadStore().listRanges(range.shard()).stream()
-                .filter(range::overlaps)
-                .toList();
+        return store.listRanges(range.shard()).stream().filter(range::overlaps).toList();
     }
 
-    /** Deletes the indexes that lack an entry from {@code fromPosition} on, and returns whether there was one. */
+    /** Deletes the indexes that are corrupt or lack an entry from {@code fromPosition} on, and returns whether there was one. */
     private boolean deleteWrongIndexes(List<SegmentRange> segments, long fromPosition) {
+        Collection<SegmentRange> corruptSegments =
+                store.findCorruptIndexes(segments.stream()).values();
         List<SegmentRange> wrongSegments = segments.stream()
-                .filter(segment -> !matchesLog(segment, fromPosition))
+                .filter(segment -> corruptSegments.contains(segment) || !matchesLog(segment, fromPosition))
                 .toList();
         for (SegmentRange segment : wrongSegments) {
             LOGGER.error("Replacing the offloaded {}, whose index does not match this log", segment);
-            context.offloadStore().deleteIndex(segment);
+            store.deleteIndex(segment);
         }
         return !wrongSegments.isEmpty();
     }
 
     private boolean matchesLog(SegmentRange segment, long fromPosition) {
+        if (matchingSegments.contains(segment)) {
+            return true;
+        }
         for (long position = Math.max(fromPosition, segment.start()); position < segment.end(); ) {
-            ReadResult result = readEntries(segment.shard(), position);
+            ReadResult result;
+            try {
+                result = readEntries(segment.shard(), position);
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+                // After a trim, or a restore from damaged disks, the segment is the only copy.
+                break;
+            }
             if (result.nextPosition() == position) {
                 // Every segment of this log ends at a committed position.
                 if (Futures.getResult(walClient.runCutRound()).positions().get(segment.shard()) < segment.end()) {
                     return false;
                 }
-            } else if (!context.offloadStore().isIndexed(segment, result.entries())) {
+            } else if (!store.isIndexed(segment, result.entries())) {
                 return false;
             }
             position = result.nextPosition();
         }
+        matchingSegments.add(segment);
         return true;
     }
 
@@ -237,35 +179,23 @@ final class LogOffloader {
 
     /** Stores a prefix of {@code maxRange} with about {@code maxBytes} at most, and returns its end. */
     private long writeSegment(SegmentRange maxRange, long maxBytes, LogRetention retention) {
-        return writeSegment(context.offloadStore(), readSegment(maxRange, maxBytes, _ -> false), retention);
-    }
-
-    private long writeSegment(OffloadStore store, Segment segment, SegmentRetention retention) {
-        store.writeSegment(segment.range(), segment.entries(), retention);
-        context.meterRegistry().counter("sonmar.log.offloaded.bytes").increment((double) segment.entries().stream()
-                .mapToLong(OffloadStore::getSizeInBytes)
-                .sum());
-        return segment.range().end();
-    }
-
-    /** Reads a prefix of {@code maxRange} with about {@code maxBytes} at most, which ends before the first entry that {@code isExcluded} accepts. */
-    private Segment readSegment(SegmentRange maxRange, long maxBytes, Predicate<DataEntry> isExcluded) {
         List<DataEntry> entries = new ArrayList<>();
         long byteCount = 0;
         long position = maxRange.start();
-        long end = maxRange.end();
-        while (position < end && byteCount < maxBytes) {
+        while (position < maxRange.end() && byteCount < maxBytes) {
             ReadResult result = readEntries(maxRange.shard(), position);
             for (DataEntry entry : result.entries()) {
-                if (isExcluded.test(entry)) {
-                    end = Math.min(end, entry.position());
-                } else if (entry.position() < end) {
+                if (entry.position() < maxRange.end()) {
                     entries.add(entry);
                     byteCount += OffloadStore.getSizeInBytes(entry);
                 }
             }
-            position = Math.min(end, result.nextPosition());
+            position = Math.min(maxRange.end(), result.nextPosition());
         }
-        return new Segment(new SegmentRange(maxRange.shard(), maxRange.start(), position), entries);
+        SegmentRange segment = new SegmentRange(maxRange.shard(), maxRange.start(), position);
+        store.writeSegment(segment, entries, retention);
+        matchingSegments.add(segment);
+        offloadedBytes.increment((double) byteCount);
+        return position;
     }
 }

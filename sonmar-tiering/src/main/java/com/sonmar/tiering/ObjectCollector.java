@@ -47,21 +47,24 @@ public final class ObjectCollector {
 
     private final MetadataClient metadata;
     private final Archive archive;
-    private final BackupStore backups;
+    private final Supplier<List<TableHistory>> readHistories;
     private final long tableId;
     private final String tableLocation;
     private final Supplier<Optional<String>> awaitIdleLease;
 
-    /** @param awaitIdleLease waits until the caller's writes so far are decided, and returns the ID of their lease */
+    /**
+     * @param readHistories returns the tables' histories, once no restore can need what is expired in them
+     * @param awaitIdleLease waits until the caller's writes so far are decided, and returns the ID of their lease
+     */
     public ObjectCollector(
             MetadataClient metadata,
             Archive archive,
-            BackupStore backups,
+            Supplier<List<TableHistory>> readHistories,
             long tableId,
             Supplier<Optional<String>> awaitIdleLease) {
         this.metadata = metadata;
         this.archive = archive;
-        this.backups = backups;
+        this.readHistories = readHistories;
         this.tableId = tableId;
         this.awaitIdleLease = awaitIdleLease;
         tableLocation = ObjectLocations.getTableLocation(
@@ -73,7 +76,7 @@ public final class ObjectCollector {
         readHistory().ifPresent(this::deleteExpiredObjects);
     }
 
-    /** Like {@link #deleteExpiredObjects()}, for a {@code history} from {@link BackupStore#readBackedUpHistory}. */
+    /** Like {@link #deleteExpiredObjects()}, for a {@code history} from {@link BackupWriter#readBackedUpHistory}. */
     synchronized void deleteExpiredObjects(TableHistory history) {
         if (history.expired().isEmpty()) {
             return;
@@ -90,7 +93,7 @@ public final class ObjectCollector {
         return readHistory().map(this::sweepObjects).orElse(0L);
     }
 
-    /** Like {@link #sweepObjects()}, for a {@code history} from {@link BackupStore#readBackedUpHistory}. */
+    /** Like {@link #sweepObjects()}, for a {@code history} from {@link BackupWriter#readBackedUpHistory}. */
     synchronized long sweepObjects(TableHistory history) {
         return new Sweep(history).deleteUnreferencedObjects();
     }
@@ -161,7 +164,7 @@ public final class ObjectCollector {
     }
 
     private Optional<TableHistory> readHistory() {
-        return backups.readBackedUpHistory(metadata).stream()
+        return readHistories.get().stream()
                 .filter(table -> table.tableId() == tableId)
                 .findFirst();
     }

@@ -8,27 +8,33 @@ import com.google.common.collect.TreeRangeSet;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.log.restore.ChainBuilder;
+import com.sonmar.log.restore.RecoveredLog;
 import com.sonmar.log.restore.RecoveredShard;
+import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The log that a restore can offer: the offloaded segments, and after them the entries on the log nodes' disks. */
 final class RestoredLog {
     /** Each copy holds an object of up to 16 MiB. */
     private static final int COPY_PARALLELISM = 8;
 
+    private static final String DISKS_END_EARLY = "the disks end before the object store does";
+
     private final Archive archive;
     private final OffloadStore offloadStore;
-    private final List<RecoveredShard> shards = new ArrayList<>();
+    private final RecoveredLog recovered;
     /** One listing of each shard's segments, because the source of a rehearsal adds more. */
     private final List<List<SegmentRange>> segments;
     /** The positions that some table lacks and that neither a segment nor a shard holds. */
@@ -41,8 +47,15 @@ final class RestoredLog {
         archive = new Archive(store);
         offloadStore = listing.offloadStore();
         segments = listing.segments();
+        recovered = listing.replayedLog() != null ? listing.replayedLog() : recoverWithoutRecords(listing, catalog);
         for (int shard = 0; shard < segments.size(); shard++) {
-            shards.add(recoverShard(shard, catalog, listing.disks()));
+            long end = recovered.startPositions().get(shard);
+            RangeSet<Long> lost = TreeRangeSet.create(List.of(
+                    Range.closedOpen(Math.min(summarizeCoverages(shard, catalog).getMin(), end), end)));
+            segments.get(shard).forEach(range -> lost.remove(Range.closedOpen(range.start(), range.end())));
+            for (Range<Long> range : lost.asRanges()) {
+                lostRanges.add(new SegmentRange(shard, range.lowerEndpoint(), range.upperEndpoint()));
+            }
         }
     }
 
@@ -56,12 +69,12 @@ final class RestoredLog {
 
     /** Looks for the objects of the required entries, and returns the absent ones whose entries no disk has either. */
     List<String> findLostObjects() {
-        for (int shard = 0; shard < shards.size(); shard++) {
+        for (int shard = 0; shard < segments.size(); shard++) {
             missingObjects.putAll(offloadStore.findMissingObjects(shard, segments.get(shard), neededSegments));
         }
         return missingObjects.entries().stream()
                 .filter(missing -> missing.getKey().start()
-                        < shards.get(missing.getKey().shard()).trimPosition())
+                        < recovered.startPositions().get(missing.getKey().shard()))
                 .map(Map.Entry::getValue)
                 .sorted()
                 .toList();
@@ -78,31 +91,17 @@ final class RestoredLog {
         return start >= range.end() || coversRange(new SegmentRange(range.shard(), start, range.end()));
     }
 
-    List<RecoveredShard> getShards() {
-        return shards;
+    RecoveredLog getRecovered() {
+        return recovered;
     }
 
-    List<Long> getEndPositions() {
-        return shards.stream().map(RecoveredShard::endPosition).toList();
-    }
-
-    /** Returns which shards may lack acknowledged entries and why, or nothing if none can. */
-    Optional<String> describeLoss() {
-        Map<String, List<Integer>> shardsByReason = new LinkedHashMap<>();
-        for (RecoveredShard shard : shards) {
-            if (shard.lossReason() instanceof String reason) {
-                shardsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(shard.shard());
-            }
-        }
-        return shardsByReason.entrySet().stream()
-                .map(group -> "shards " + group.getValue() + ": " + group.getKey())
-                .reduce((first, second) -> first + "; " + second);
+    List<SegmentRange> getLostRanges() {
+        return lostRanges;
     }
 
     /** Returns whether the log is complete from the snapshot of {@code table} to {@code positions}. */
     boolean hasEntries(TableEntry table, List<Long> positions) {
-        return shards.stream()
-                .map(RecoveredShard::shard)
+        return IntStream.range(0, segments.size())
                 .allMatch(shard -> positions.get(shard) <= findEndPosition(shard, getCoveredPosition(table, shard)));
     }
 
@@ -112,17 +111,46 @@ final class RestoredLog {
             segments.stream()
                     .flatMap(List::stream)
                     .filter(neededSegments::isNeeded)
-                    .forEach(range -> copies.submit(
-                            () -> offloadStore.copySegment(range, neededSegments, missingObjects.get(range), target)));
+                    .forEach(range -> copies.submit(() -> offloadStore.copySegment(
+                            range,
+                            recovered.endPositions().get(range.shard()),
+                            neededSegments,
+                            missingObjects.get(range),
+                            target)));
             copies.awaitCompletion();
         }
         lostRanges.forEach(target::writeEmptySegment);
     }
 
-    private RecoveredShard recoverShard(int shard, Catalog catalog, LogDisks disks) {
-        LongSummaryStatistics coverages = catalog.getTables().stream()
-                .mapToLong(table -> getCoveredPosition(table, shard))
-                .summaryStatistics();
+    /** The log ends at the backup's cut, unless it was written without a commit shard. */
+    private RecoveredLog recoverWithoutRecords(BackupListing listing, Catalog catalog) {
+        List<Inventory> disks = listing.disks().inventories();
+        CatalogBackup.LogCut cut = listing.stored().cut();
+
+        RecoveredLog log = RecoveredLog.withoutRecords(
+                IntStream.range(0, segments.size())
+                        .mapToObj(shard -> cut != null && !cut.needsDisks()
+                                ? new ChainBuilder(shard, disks)
+                                        .buildChain(0)
+                                        .withoutEntries(cut.positions().get(shard), DISKS_END_EARLY)
+                                : recoverLegacyShard(shard, catalog, listing.disks()))
+                        .toList(),
+                disks);
+        if (cut != null
+                && cut.needsDisks()
+                && (disks.isEmpty() || !log.endPositions().equals(cut.positions()))) {
+            ClusterInfo cluster = listing.stored().cluster();
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "log %s has stored no backup since it was restored from disks. Start the log nodes that have those disks, or"
+                            + " restore the earlier backup with --log-id %s",
+                    cluster.logId(), cluster.ancestors().getLast().logId());
+        }
+        return log;
+    }
+
+    /** Without a commit shard, each shard ends where the store or the disks end. */
+    private RecoveredShard recoverLegacyShard(int shard, Catalog catalog, LogDisks disks) {
+        LongSummaryStatistics coverages = summarizeCoverages(shard, catalog);
         long storedEnd = segments.get(shard).stream()
                 .mapToLong(SegmentRange::end)
                 .reduce(Math.max(0, coverages.getMax()), Math::max);
@@ -130,25 +158,31 @@ final class RestoredLog {
         long neededPosition = coverages.getCount() == 0
                 ? Math.max(storedEnd, builder.getLastEpochStart())
                 : findFirstGap(shard, coverages.getMin());
-        RecoveredShard recovered = builder.buildChain(neededPosition);
-        if (!disks.inventories().isEmpty() && recovered.endPosition() >= storedEnd) {
-            return recovered;
+        long firstPartIndex = disks.findFirstPartIndex(shard);
+        RecoveredShard chain = builder.buildChain(neededPosition, firstPartIndex);
+        if (!disks.inventories().isEmpty()
+                && storedEnd <= chain.endPosition()
+                && chain.endPosition() <= firstPartIndex) {
+            return chain;
         }
         long end = catalog.getSavedCuts().stream()
                 .mapToLong(cut -> cut.positions().get(shard))
                 .reduce(storedEnd, Math::max);
-        RangeSet<Long> lost = TreeRangeSet.create(List.of(Range.closedOpen(Math.min(neededPosition, end), end)));
-        segments.get(shard).forEach(range -> lost.remove(Range.closedOpen(range.start(), range.end())));
-        lost.asRanges()
-                .forEach(
-                        range -> lostRanges.add(new SegmentRange(shard, range.lowerEndpoint(), range.upperEndpoint())));
-        return recovered.withoutEntries(end, "the disks end before the object store does");
+        return chain.withoutEntries(end, DISKS_END_EARLY);
+    }
+
+    private LongSummaryStatistics summarizeCoverages(int shard, Catalog catalog) {
+        return catalog.getTables().stream()
+                .mapToLong(table -> getCoveredPosition(table, shard))
+                .summaryStatistics();
     }
 
     /** Returns the position up to which the log is complete from {@code position} on. */
     private long findEndPosition(int shard, long position) {
         long gap = findFirstGap(shard, position);
-        return gap < shards.get(shard).trimPosition() ? gap : shards.get(shard).endPosition();
+        return gap < recovered.startPositions().get(shard)
+                ? gap
+                : recovered.endPositions().get(shard);
     }
 
     private long findFirstGap(int shard, long position) {

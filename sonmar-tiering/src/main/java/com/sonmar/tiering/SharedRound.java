@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.LogCoverage;
@@ -7,31 +8,20 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.parquet.ColumnStatistics;
-import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Value;
 import com.sonmar.metadata.Member;
-import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
-import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Divides the shards of a tiering round among the tiering nodes, so that a table's rate is not limited to one node's.
@@ -43,13 +33,10 @@ final class SharedRound {
     static final RpcMethod<PartRequest, PartReply> WRITE_PART =
             new RpcMethod<>("tiering.write-part", PartRequest.class, PartReply.class);
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(SharedRound.class);
     private static final Duration PART_TIMEOUT = Duration.ofMinutes(1);
-    private static final long MEMBERSHIP_POLL_MILLIS = 500;
 
     private final TieringContext context;
-    private final RpcClient rpc;
-    private final Member self;
+    private final TieringPeers peers;
 
     /** {@code endPositions} is 0 for the shards of other parts. */
     record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions) {}
@@ -92,30 +79,25 @@ final class SharedRound {
         }
     }
 
-    SharedRound(TieringContext context, RpcClient rpc, Member self) {
+    SharedRound(TieringContext context, TieringPeers peers) {
         this.context = context;
-        this.rpc = rpc;
-        this.self = self;
+        this.peers = peers;
     }
 
     /** Returns the same change as {@link TieringRound#writeChange}, in other files. */
     SnapshotChange.Tiering writeChange(ObjectLocations locations, TableEntry base, List<Long> endPositions) {
-        List<Member> members = context.metadata().getMembership().getMembers(Role.TIERING);
-        List<Member> nodes = members.isEmpty() ? List.of(self) : members;
-        Map<Member, List<Long>> endsByNode = new HashMap<>();
-        for (int shard = 0; shard < endPositions.size(); shard++) {
-            Member node = nodes.get(Math.floorMod(base.definition().id() * endPositions.size() + shard, nodes.size()));
-            endsByNode
-                    .computeIfAbsent(node, _ -> new ArrayList<>(Collections.nCopies(endPositions.size(), 0L)))
-                    .set(shard, endPositions.get(shard));
-        }
-        Queue<PartReply> parts = new ConcurrentLinkedQueue<>();
-        try (TaskGroup tasks = new TaskGroup(endsByNode.size())) {
-            endsByNode.forEach((node, ends) ->
-                    tasks.submit(() -> parts.add(requestPart(node, new PartRequest(locations, base, ends)))));
-            tasks.awaitCompletion();
-        }
-        return mergeParts(context.archive().loadCoverage(base), parts);
+        int shardCount = endPositions.size();
+        Map<Member, PartRequest> requests = Maps.transformValues(
+                peers.assignShards(shardCount, base.definition().id() * shardCount),
+                shards -> new PartRequest(
+                        locations,
+                        base,
+                        IntStream.range(0, shardCount)
+                                .mapToObj(shard -> shards.contains(shard) ? endPositions.get(shard) : 0L)
+                                .toList()));
+        return mergeParts(
+                context.archive().loadCoverage(base),
+                peers.runRequests(WRITE_PART, requests, PART_TIMEOUT, this::writePart));
     }
 
     PartReply writePart(PartRequest request) {
@@ -129,33 +111,6 @@ final class SharedRound {
                         .map(deletes -> new EncodedDeletes(
                                 deletes.getKey(), deletes.getValue().toArray()))
                         .toList());
-    }
-
-    private PartReply requestPart(Member node, PartRequest request) {
-        if (!node.equals(self)) {
-            CompletableFuture<PartReply> reply = rpc.call(node.rpcAddress(), WRITE_PART, request, PART_TIMEOUT);
-            try {
-                while (context.metadata()
-                        .getMembership()
-                        .getMembers(Role.TIERING)
-                        .contains(node)) {
-                    if (Futures.getResult(reply.thenApply(_ -> true)
-                            .completeOnTimeout(false, MEMBERSHIP_POLL_MILLIS, TimeUnit.MILLISECONDS))) {
-                        return Futures.getResult(reply);
-                    }
-                }
-            } catch (SonmarException e) {
-                if (Thread.currentThread().isInterrupted()) {
-                    throw e;
-                }
-                LOGGER.warn(
-                        "Node {} did not write its part of table {}: {}",
-                        node.name(),
-                        request.base.definition().name(),
-                        e.getMessage());
-            }
-        }
-        return writePart(request);
     }
 
     /** Each part advances only its own shards and their buckets, so the maximum is the sum of all progress. */

@@ -3,6 +3,7 @@ package com.sonmar.tiering;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
@@ -12,6 +13,8 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
+import com.sonmar.log.CutPositions;
+import com.sonmar.log.CutRound;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
@@ -35,7 +38,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,12 @@ final class TableTask implements AutoCloseable {
 
     private int remainingSharedRoundCount;
     private boolean isIdle = true;
+
+    /** The table's {@code truncateVersion} in the last round. */
+    private long truncateVersion;
+
+    /** A content version that includes the commit of that TRUNCATE, which may be far above {@link #truncateVersion}. */
+    private long truncateCommitVersion;
     /** A snapshot that needs no incremental compaction; 0 stands for none. */
     private long compactSnapshotId;
 
@@ -85,13 +93,14 @@ final class TableTask implements AutoCloseable {
     /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
     private volatile long sweepDueNanos = System.nanoTime();
 
-    /** @param time when {@code positions} were requested; null if they are a caller's */
-    private record RoundTarget(
-            List<Long> positions, @Nullable Instant time) {}
+    /** @param time when {@code cut} was requested; null if it is a caller's */
+    private record RoundTarget(CutPositions cut, @Nullable Instant time) {}
 
     private enum RoundResult {
         CAUGHT_UP,
         BEHIND,
+        /** The table was truncated after the target. A snapshot there would lack the load of that transaction. */
+        TRUNCATED,
         PAUSED
     }
 
@@ -251,16 +260,18 @@ final class TableTask implements AutoCloseable {
     }
 
     private void tierToCommittedEnd() {
+        runRounds(readFreshTarget());
+    }
+
+    private RoundTarget readFreshTarget() {
         Instant time = Instant.now();
-        if (runRounds(new RoundTarget(
-                        Futures.getResult(context.log().runCutRound()).positions(), time))
-                == RoundResult.CAUGHT_UP) {
-            coveredTime.set(time);
-        }
+        CutRound round = Futures.getResult(context.log().runCutRound());
+        return new RoundTarget(new CutPositions(round.positions(), round.barrierVersion()), time);
     }
 
     private void tierUpTo(List<Long> positions) {
-        if (runRounds(new RoundTarget(positions, null)) == RoundResult.PAUSED) {
+        if (runRounds(new RoundTarget(Futures.getResult(context.log().findCut(positions)), null))
+                == RoundResult.PAUSED) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
                     readHead().definition().name());
@@ -269,18 +280,42 @@ final class TableTask implements AutoCloseable {
 
     /** Each round reads the pause flag after the target positions were taken, so no row written after a pause is tiered. */
     private RoundResult runRounds(RoundTarget target) {
+        // The head must have the columns of all entries up to the target, also those of a change that is still pending.
+        context.metadata().getCatalogStore().readAtLeast(target.cut().barrierVersion());
         RoundResult result = RoundResult.BEHIND;
         while (result == RoundResult.BEHIND) {
             result = runOnHead(head -> runRound(head, target));
+        }
+        if (result == RoundResult.TRUNCATED) {
+            Futures.getResult(context.log()
+                    .writeBarrier(
+                            context.metadata().getCatalogStore().readLatest().getContentVersion()));
+            return runRounds(readFreshTarget());
+        }
+        if (result == RoundResult.CAUGHT_UP && target.time() instanceof Instant time) {
+            coveredTime.set(time);
         }
         return result;
     }
 
     private RoundResult runRound(TableEntry head, RoundTarget target) {
-        List<Long> positions = target.positions();
         if (head.tieringPaused()) {
             return RoundResult.PAUSED;
         }
+        if (head.definition().truncateVersion() != truncateVersion) {
+            truncateCommitVersion =
+                    context.metadata().getCatalogStore().readLatest().getContentVersion();
+            truncateVersion = head.definition().truncateVersion();
+        }
+        LogCoverage coverage = context.archive().loadCoverage(head);
+        long minBarrierVersion = coverage.hasRows() ? 0 : truncateCommitVersion;
+        if (target.cut().barrierVersion() < minBarrierVersion) {
+            return RoundResult.TRUNCATED;
+        }
+        List<Long> positions = new RoundPlanner(
+                        context.log(), context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD))
+                .findEndCut(head.definition(), coverage.positions(), minBarrierVersion, target.cut())
+                .positions();
         SnapshotChange.Tiering change = remainingSharedRoundCount > 0
                 ? sharedRound.writeChange(locations, head, positions)
                 : new TieringRound(context, locations, head).writeChange(positions);
@@ -295,8 +330,7 @@ final class TableTask implements AutoCloseable {
         if (readHead().tieringPaused()) {
             return RoundResult.PAUSED;
         }
-        boolean isBehind = IntStream.range(0, positions.size())
-                .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
+        boolean isBehind = !positions.equals(target.cut().positions());
         context.metadata().raiseMinPositions(change.end().positions());
         if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
                 .isEmpty()) {

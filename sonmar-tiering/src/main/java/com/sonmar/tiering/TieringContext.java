@@ -25,7 +25,7 @@ record TieringContext(
         MetadataClient metadata,
         LogClient log,
         OffloadStore offloadStore,
-        BackupStore backups,
+        BackupWriter backups,
         StoreVerifier storeVerifier,
         Archive archive,
         ArchiveReader reader,
@@ -43,21 +43,13 @@ record TieringContext(
     }
 
     ObjectCollector createCollector(long tableId, Supplier<Optional<String>> awaitIdleLease) {
-        return new ObjectCollector(metadata, archive, backups, tableId, awaitIdleLease);
+        return new ObjectCollector(metadata, archive, backups::readBackedUpHistory, tableId, awaitIdleLease);
     }
 
-    /** Ends the pins that have lost their lease, advances the horizon and returns it. */
-    long advanceHorizon() {
+    /** Ends the pins that have lost their lease, and advances the horizon. */
+    void advanceHorizon() {
         metadata.getPinRegistry().endAbandonedPins(this::writeNewBarrier);
-        return metadata.getPinRegistry().advanceHorizon();
-    }
-
-    void backUpLatestCatalog() {
-        long version = metadata.getCatalogStore().readLatest().getVersion();
-        // An unused cluster stores none, so that a restore need not choose between it and the bucket's real cluster.
-        if (version > 0) {
-            backups.verifyBackup(metadata, version);
-        }
+        metadata.getPinRegistry().advanceHorizon();
     }
 
     DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {

@@ -26,6 +26,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
+import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +37,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder releases
@@ -45,7 +48,7 @@ public final class TieringNode implements RoleService {
     private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(250);
     private static final Duration MARKER_RETRY_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
-    /** No table has this ID; the node that it is assigned to trims the log and deletes dropped tables. */
+    /** No table has this ID; the node that it is assigned to backs up the cluster, trims the log and deletes dropped tables. */
     private static final long SHARED_EXPIRY_ID = 0;
     /** Compaction reads a chunk once, so the heap is better spent on writers. */
     private static final double CHUNK_CACHE_FRACTION = 0.05;
@@ -70,6 +73,9 @@ public final class TieringNode implements RoleService {
 
     private final long startNanos = System.nanoTime();
 
+    /** The cut of the previous successful offload job; null before it. */
+    private @Nullable List<Long> offloadPositions;
+
     private TieringNode(NodeContext node, LogClient log, Runnable closeLog) {
         this.closeLog = closeLog;
         walClient = log;
@@ -81,14 +87,17 @@ public final class TieringNode implements RoleService {
                 SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
         OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
         Archive archive = new Archive(store);
-        BackupStore backups = new BackupStore(store, this::backUpRegisters, this::backUpLog);
+        TieringPeers peers = new TieringPeers(node.metadata().getMembership(), node.rpcClient(), self);
+        StoreVerifier storeVerifier = new StoreVerifier(self.name(), store, node.metadata(), log, settings);
+        offloader = new LogOffloader(log, offloadStore, peers, node.meterRegistry());
+        BackupWriter backups = new BackupWriter(node.metadata(), log, archive, offloader, storeVerifier);
         context = new TieringContext(
                 settings,
                 node.metadata(),
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
                 backups,
-                new StoreVerifier(self.name(), store, node.metadata(), log, settings),
+                storeVerifier,
                 archive,
                 reader,
                 memory,
@@ -96,14 +105,11 @@ public final class TieringNode implements RoleService {
                 new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
                 new IdleTableDetector(log, archive),
                 new RecentValue<>(
-                        Map.of(),
-                        _ -> Maps.uniqueIndex(backups.readBackedUpHistory(node.metadata()), TableHistory::tableId)),
+                        Map.of(), _ -> Maps.uniqueIndex(backups.readBackedUpHistory(), TableHistory::tableId)),
                 new Semaphore(MAX_SWEEP_COUNT),
                 new Semaphore(MAX_FIRST_ROUND_COUNT, true),
                 node.meterRegistry());
-        sharedRound = new SharedRound(context, node.rpcClient(), self);
-        // Table IDs are positive, so the shards are assigned under negative ones.
-        offloader = new LogOffloader(context, log, this::backUpRegisters, shard -> isAssignedHere(-1L - shard));
+        sharedRound = new SharedRound(context, peers);
     }
 
     public static TieringNode start(NodeContext node) {
@@ -168,15 +174,8 @@ public final class TieringNode implements RoleService {
             TableTask task = tasks.get(request.tableId());
             return task == null ? CompletableFuture.completedFuture(false) : task.submitProcedure(request);
         });
-        node.rpcServer()
-                .register(
-                        SharedRound.WRITE_PART,
-                        request -> CompletableFuture.supplyAsync(
-                                () -> {
-                                    context.storeVerifier().requireVerified();
-                                    return sharedRound.writePart(request);
-                                },
-                                executor));
+        registerPeerMethod(node, SharedRound.WRITE_PART, sharedRound::writePart);
+        registerPeerMethod(node, LogOffloader.COPY_SHARDS, offloader::copyShards);
         executor.execute(
                 new PeriodicJob(
                                 "Heartbeat",
@@ -188,7 +187,7 @@ public final class TieringNode implements RoleService {
             }
         }));
         executor.execute(new PeriodicJob("Task assignment", ASSIGNMENT_INTERVAL, this::updateTasks));
-        executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
+        executor.execute(new PeriodicJob("Backup and expiry", getExpiryInterval(context.settings()), () -> {
             if (isAssignedHere(SHARED_EXPIRY_ID)) {
                 new Expiry(context).expireSharedState();
             }
@@ -203,22 +202,35 @@ public final class TieringNode implements RoleService {
                         MaintenanceRequest.BACKUP_METHOD,
                         _ -> CompletableFuture.supplyAsync(this::backUpCluster, executor));
         executor.execute(new PeriodicJob(
-                "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), offloader::offloadOldEntries));
+                "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), this::trimOldEntries));
         return this;
     }
 
-    private void backUpRegisters() {
-        new RegisterBackups(context.archive().getStore(), context.metadata().getClusterInfo())
-                .backUpRegisters(context.metadata().getRegisterStore(), walClient);
+    private <Q, R> void registerPeerMethod(NodeContext node, RpcMethod<Q, R> method, Function<Q, R> handler) {
+        node.rpcServer()
+                .register(
+                        method,
+                        request -> CompletableFuture.supplyAsync(
+                                () -> {
+                                    context.storeVerifier().requireVerified();
+                                    return handler.apply(request);
+                                },
+                                executor));
     }
 
-    private void backUpLog(Catalog catalog) {
-        offloader.copyEntriesOfBackup(catalog);
+    /** Trims what was already committed at the previous call. */
+    private void trimOldEntries() {
+        List<Long> positions = Futures.getResult(walClient.runCutRound()).positions();
+        if (offloadPositions != null && isAssignedHere(SHARED_EXPIRY_ID)) {
+            new Expiry(context).trimOffloadedLog(offloadPositions);
+        }
+        offloadPositions = positions;
     }
 
     private boolean backUpCluster() {
         try {
-            offloader.copyAllEntries();
+            context.backups().writeBackup(true);
+            context.storeVerifier().writeHeartbeat();
             return true;
         } catch (SonmarException e) {
             if (executor.isShutdown()) {

@@ -6,11 +6,13 @@ import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyDigests;
+import com.sonmar.log.ShardPositions;
 import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
@@ -27,9 +29,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Copies a bounded range of each shard's log into data files and deletion vectors, without committing them. */
+/** Copies a range of each shard's log into data files and deletion vectors, in bounded memory and without committing them. */
 final class TieringRound {
     /** An append-only table's shards share a file until it has this many rows. */
     private static final long MIN_JOB_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 3;
@@ -71,12 +74,14 @@ final class TieringRound {
         offsets = start.offsets().clone();
     }
 
-    /** Returns the change that advances the archive towards {@code endPositions}, which are committed. Call it once. */
+    /** Returns how many changes of a keyed table's shard are in memory at once, plus one reply of the log. */
+    static long getMaxPassRowCount(int maxShardRowCount) {
+        return Math.ceilDiv(maxShardRowCount, KEYED_ROW_WEIGHT);
+    }
+
+    /** Returns the change that advances the archive to {@code endPositions}, which are committed. Call it once. */
     SnapshotChange.Tiering writeChange(List<Long> endPositions) {
-        List<Long> positions = new ArrayList<>();
-        for (int shard = 0; shard < endPositions.size(); shard++) {
-            positions.add(Math.max(start.positions().get(shard), endPositions.get(shard)));
-        }
+        List<Long> positions = ShardPositions.getMax(start.positions(), endPositions);
         List<LogRange> ranges = IntStream.range(0, BucketRouter.getUsedShardCount(table, positions.size()))
                 .mapToObj(shard -> new LogRange(shard, start.positions().get(shard), positions.get(shard)))
                 .filter(range -> !range.isEmpty())
@@ -86,9 +91,10 @@ final class TieringRound {
                 KEY_LOOKUPS_PER_WRITER * writerCount / Math.clamp(ranges.size(), 1, SHARDS_PER_WRITER * writerCount);
         try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
             for (LogRange range : ranges) {
-                shards.submit(() -> positions.set(
-                        range.shard(),
-                        table.isKeyed() ? copyKeyedShard(range, lookupsPerShard) : copyAppendOnlyShard(range)));
+                shards.submit(
+                        table.isKeyed()
+                                ? () -> copyKeyedShard(range, lookupsPerShard)
+                                : () -> copyAppendOnlyShard(range));
             }
             shards.awaitCompletion();
         }
@@ -96,36 +102,48 @@ final class TieringRound {
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 
-    /** Returns the position reached. The whole range is read first, since its last change may supersede its first. */
-    private long copyKeyedShard(LogRange range, int maxLookupCount) {
-        List<ChangeBlock> blocks = new ArrayList<>();
-        long end = readBlocks(range, Math.ceilDiv(getMaxShardRowCount(), KEYED_ROW_WEIGHT), blocks::addAll);
-        if (blocks.isEmpty()) {
-            return end;
+    /** A pass is read whole, since its last change may supersede its first. It deletes from the files of the earlier passes. */
+    private void copyKeyedShard(LogRange range, int maxLookupCount) {
+        long maxRowCount = getMaxPassRowCount(context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD));
+        List<WrittenFile> shardFiles = new ArrayList<>();
+        for (long position = range.start(); position < range.end(); ) {
+            List<ChangeBlock> blocks = new ArrayList<>();
+            position = readBlocks(new LogRange(range.shard(), position, range.end()), maxRowCount, blocks::addAll);
+            if (!blocks.isEmpty()) {
+                shardFiles.addAll(writePass(
+                        range.shard(), blocks, Transforms.mapList(shardFiles, WrittenFile::file), maxLookupCount));
+            }
         }
+        files.addAll(shardFiles);
+    }
+
+    private List<WrittenFile> writePass(
+            int shard, List<ChangeBlock> blocks, List<ArchiveFile> earlierFiles, int maxLookupCount) {
         try (TaskGroup lookups = new TaskGroup(maxLookupCount)) {
-            files.addAll(context.writerPool().runJob(() -> {
+            List<WrittenFile> writtenFiles = context.writerPool().runJob(() -> {
                 LatestChanges changes = new LatestChanges(table, blocks, context.memory());
                 KeyDigests keys = changes.getKeys();
                 ScanBounds keyBounds = changes.getKeyBounds();
-                lookups.submit(() -> context.archive().loadSnapshot(base).planFiles(keyBounds).stream()
-                        .filter(file -> file.shard() == range.shard() && file.getLiveRowCount() > 0)
+                lookups.submit(() -> Stream.concat(
+                                context.archive().loadSnapshot(base).planFiles(keyBounds).stream(),
+                                earlierFiles.stream())
+                        .filter(file -> file.shard() == shard && file.getLiveRowCount() > 0)
                         .forEach(file -> lookups.submit(() -> addDeletedRows(file, keys))));
-                DataFileWriter writer = context.createWriter(locations, table, range.shard());
+                DataFileWriter writer = context.createWriter(locations, table, shard);
                 changes.forEachLiveBatch(writer::appendEncodedRows);
                 return writer.finishFiles();
-            }));
+            });
             lookups.awaitCompletion();
+            return writtenFiles;
         }
-        return end;
     }
 
-    /** Returns the position reached. Each slice of the range is written while the next ones are read. */
-    private long copyAppendOnlyShard(LogRange range) {
+    /** Each slice of the range is written while the next ones are read. */
+    private void copyAppendOnlyShard(LogRange range) {
         List<ChangeBlock> blocks = new ArrayList<>();
         Deque<Future<List<WrittenFile>>> writes = new ArrayDeque<>();
         try {
-            long end = readBlocks(range, getMaxShardRowCount(), newBlocks -> {
+            readBlocks(range, Long.MAX_VALUE, newBlocks -> {
                 blocks.addAll(newBlocks);
                 while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT) {
                     List<ChangeBlock> slice = removeFirstSlice(blocks);
@@ -139,7 +157,6 @@ final class TieringRound {
                 smallSlices.add(blocks);
             }
             awaitWrites(writes, 0);
-            return end;
         } finally {
             writes.forEach(write -> write.cancel(true));
         }
@@ -147,7 +164,7 @@ final class TieringRound {
 
     /** Passes on the changes of {@code range} until they exceed {@code maxRowCount}, and returns the position reached. */
     private long readBlocks(LogRange range, long maxRowCount, Consumer<List<ChangeBlock>> consumer) {
-        ChangeBlockWriter writer = new ChangeBlockWriter(table, start.offsets(), context.memory());
+        ChangeBlockWriter writer = new ChangeBlockWriter(table, offsets, context.memory());
         long end = new TableLogReader(context.log(), table.id(), range.shard())
                 .readRange(
                         range.start(),
@@ -193,10 +210,6 @@ final class TieringRound {
         return jobs;
     }
 
-    private int getMaxShardRowCount() {
-        return context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD);
-    }
-
     private List<WrittenFile> writeSlice(List<ChangeBlock> slice) {
         DataFileWriter writer = context.createWriter(locations, table, ArchiveFile.ANY_SHARD);
         slice.forEach(block -> writer.appendEncodedRows(block.openChanges(table).rows()));
@@ -208,7 +221,8 @@ final class TieringRound {
         if (!rows.isEmpty()) {
             RoaringBitmap earlierRows = context.reader().loadDeletedRows(file);
             if (!earlierRows.contains(rows)) {
-                deletedRows.put(file, RoaringBitmap.or(earlierRows, rows));
+                deletedRows.merge(
+                        file, RoaringBitmap.or(earlierRows, rows), (first, second) -> RoaringBitmap.or(first, second));
             }
         }
     }

@@ -17,7 +17,7 @@ public final class TieringSettings {
             4_200_000,
             1,
             100_000_000,
-            "Number of rows after which a tiering round stops reading a shard. A change of a keyed table counts as three.");
+            "Number of rows of a shard after which a tiering round ends at the next cut. A change of a keyed table counts as four.");
     public static final Setting<Integer> SHARED_ROUND_ROWS = Setting.ofInteger(
             "tiering.shared-round-rows",
             4_000_000,
@@ -34,11 +34,11 @@ public final class TieringSettings {
     public static final Setting<Duration> EXPIRY_INTERVAL = Setting.ofDuration(
             "tiering.expiry-interval",
             "30s",
-            "Time between runs of snapshot expiry and log retention, unless cut.retention is shorter.");
+            "Time between backups, each followed by snapshot expiry and log retention, unless cut.retention is shorter.");
     public static final Setting<Duration> OFFLOAD_INTERVAL = Setting.ofDuration(
             "tiering.offload-interval",
             "2m",
-            "Log entries move from the log nodes to the object store when they are between one and two intervals old, if a cut or an untiered table still needs them.");
+            "Log nodes discard entries when they are between one and two intervals old. The object store has those that a cut or an untiered table still needs.");
 
     public static final Setting<Duration> RETENTION_INTERVAL = Setting.ofDuration(
             "tiering.retention-interval",

@@ -12,10 +12,9 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.common.type.DataType;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.InMemoryLogClient;
-import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
@@ -46,7 +45,7 @@ class StoreOwnershipTest {
     private static final String ENDPOINTS = "object-store.endpoints";
     private static final int ENTRY_COUNT = 10;
 
-    private final LogClient log = new InMemoryLogClient(1);
+    private final InMemoryLogClient log = new InMemoryLogClient(1);
     private final List<String> urls = new ArrayList<>();
     private InProcessCluster cluster;
     private MetadataClient metadata;
@@ -55,9 +54,6 @@ class StoreOwnershipTest {
     private OffloadStore offloadStore;
     private TieringNode role;
     private long tableId;
-
-    /** The progress register of a Kafka task. */
-    private record Progress(long sequence, long recordCount, String pendingBatch, long unreadSinceMillis) {}
 
     private record StoreRecord(String bucket, List<String> endpoints, List<String> markerKeys, String proposerName) {}
 
@@ -149,8 +145,7 @@ class StoreOwnershipTest {
 
     @Test
     void restoreDoesNotTakeARehearsalForTheSuccessorOfAStoppedCluster() {
-        CatalogBackup source = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
-        new BackupStore(store).writeBackup(source);
+        CatalogBackup source = writeSourceBackup();
         String clusterId = source.cluster().clusterId();
         ClusterInfo rehearsal = new ClusterInfo(
                 clusterId, 1, "rehearsal", List.of(0L), List.of(new BackupSelector(store, null).readAncestor(source)));
@@ -237,31 +232,8 @@ class StoreOwnershipTest {
                 .isEqualTo(tableId);
     }
 
-    @Test
-    void registerKeepsItsPositionsUntilItsTaskLoadsABatch() {
-        RegisterBackups backups = new RegisterBackups(store, metadata.getClusterInfo());
-        metadata.getRegisterStore().createRegister("task", new Progress(1, 5, null, 0));
-        backups.backUpRegisters(metadata.getRegisterStore(), log);
-        List<Progress> updates = List.of(
-                new Progress(1, 5, null, 60_000),
-                new Progress(2, 9, "batch", 60_000),
-                new Progress(2, 9, null, 60_000));
-        List<Long> positions = new ArrayList<>();
-
-        for (int version = 0; version < updates.size(); version++) {
-            appendEntries();
-            metadata.getRegisterStore().compareAndSet("task", version, updates.get(version));
-            backups.backUpRegisters(metadata.getRegisterStore(), log);
-            RegisterBackups.Backup backup = backups.readBackups().getFirst();
-            assertThat(backup.register().version()).isEqualTo(version + 1);
-            positions.addAll(backup.positions());
-        }
-
-        assertThat(positions).containsExactly(10L, 30L, 40L);
-    }
-
     private CatalogBackup writeSourceBackup() {
-        CatalogBackup source = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
+        CatalogBackup source = metadata.getCatalogStore().createBackup(metadata.getClusterInfo(), tableId);
         new BackupStore(store).writeBackup(source);
         return source;
     }
@@ -287,7 +259,7 @@ class StoreOwnershipTest {
 
     private List<String> listBackupAndEntries() {
         return store.list(store.toLocation("")).stream()
-                .filter(location -> location.matches(".*/backups/.*/\\d+|.*/entries/.*"))
+                .filter(location -> location.matches(".*/backups/.*/\\d+-\\d+|.*/entries/.*"))
                 .toList();
     }
 
@@ -326,8 +298,7 @@ class StoreOwnershipTest {
 
     private void appendEntries() {
         for (int index = 0; index < ENTRY_COUNT; index++) {
-            log.append(AppendRequest.of(0, tableId, Long.MAX_VALUE, new byte[100], 1))
-                    .join();
+            log.commitParts(Long.MAX_VALUE, new LogPart(0, tableId, 1, new byte[100]));
         }
     }
 }

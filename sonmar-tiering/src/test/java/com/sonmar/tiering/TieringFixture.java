@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
@@ -11,9 +12,10 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.log.AppendRequest;
+import com.sonmar.log.CatalogCommitter;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.MetadataClient;
@@ -28,13 +30,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Metadata, an object store and tiering nodes in this JVM, over an in-memory log. */
 public final class TieringFixture implements AutoCloseable {
     public static final int SHARD_COUNT = 4;
 
-    public final LogClient log = new InMemoryLogClient(SHARD_COUNT);
+    public final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
     public final MetadataClient metadata;
     public final ObjectStore store;
     public final Archive archive;
@@ -55,6 +58,7 @@ public final class TieringFixture implements AutoCloseable {
                 Map.of("object-store.endpoints", "http://" + storeNode.self().httpAddress());
         NodeContext client = cluster.startClient("client");
         metadata = client.metadata();
+        CatalogCommitter.connectCatalog(metadata.getCatalogStore(), log);
         store = new ObjectStore(new Settings(storeSettings));
         archive = new Archive(store);
         reader = new ArchiveReader(store, 0);
@@ -64,8 +68,25 @@ public final class TieringFixture implements AutoCloseable {
     }
 
     public NodeContext startTieringNode(String name) {
-        return cluster.startNode(name, Role.TIERING, storeSettings, node -> TieringNode.startWithLog(node, log))
+        return startTieringNode(name, log);
+    }
+
+    NodeContext startTieringNode(String name, LogClient nodeLog) {
+        return cluster.startNode(name, Role.TIERING, storeSettings, node -> {
+                    CatalogCommitter.connectCatalog(node.metadata().getCatalogStore(), nodeLog);
+                    return TieringNode.startWithLog(node, nodeLog);
+                })
                 .getContext();
+    }
+
+    /** Returns the log, with {@code interceptor} applied to the arguments of each call of the method {@code methodName}. */
+    public LogClient interceptCalls(String methodName, Consumer<Object[]> interceptor) {
+        return Reflection.newProxy(LogClient.class, (_, method, arguments) -> {
+            if (method.getName().equals(methodName)) {
+                interceptor.accept(arguments);
+            }
+            return method.invoke(log, arguments);
+        });
     }
 
     public void stopNode(String name) {
@@ -86,19 +107,28 @@ public final class TieringFixture implements AutoCloseable {
         return log.runCutRound().join().positions();
     }
 
-    public void appendChanges(TableDefinition table, Batch rows, boolean[] deletes) {
+    /** Commits the changes with a catalog version that no barrier makes stale, and returns the cut after them. */
+    public List<Long> appendChanges(TableDefinition table, Batch rows, boolean[] deletes) {
+        return log.commitParts(Long.MAX_VALUE, encodeParts(table, rows, deletes).toArray(LogPart[]::new));
+    }
+
+    static List<LogPart> encodeParts(TableDefinition table, Batch rows, boolean[] deletes) {
         RowChanges changes = new RowChanges(
                 rows, BucketRouter.getBucketsOfKeys(table, rows.selectColumns(table.bucketKey())), deletes);
+        List<LogPart> parts = new ArrayList<>();
         IntStream.range(0, SHARD_COUNT).forEach(shard -> {
             int[] shardRows = IntStream.range(0, rows.rowCount())
                     .filter(row -> changes.buckets()[row] % SHARD_COUNT == shard)
                     .toArray();
             if (shardRows.length > 0) {
-                byte[] payload = changes.select(shardRows, shardRows.length).encode(table);
-                log.append(AppendRequest.of(shard, table.id(), Long.MAX_VALUE, payload, shardRows.length))
-                        .join();
+                parts.add(new LogPart(
+                        shard,
+                        table.id(),
+                        shardRows.length,
+                        changes.select(shardRows, shardRows.length).encode(table)));
             }
         });
+        return parts;
     }
 
     public void tierTable(TableDefinition table) {

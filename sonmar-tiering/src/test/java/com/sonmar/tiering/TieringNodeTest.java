@@ -228,6 +228,27 @@ class TieringNodeTest {
     }
 
     @Test
+    void logIsKeptForATruncateThatStartsBeforeTheOldestCoverage() {
+        fixture = new TieringFixture(directory, Map.of("cut.retention", "0"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        TableEntry truncated = fixture.readHead(table).withDefinition(table.withTruncateVersion(table.id()));
+        Pin statementPin = LatestPins.pinLatestVersion(fixture.metadata);
+        appendEvents(table, 0, 100);
+        fixture.tierTable(table);
+        try (Pin queryPin = LatestPins.pinLatestVersion(fixture.metadata)) {
+            fixture.metadata.getCatalogStore().editCatalog(_ -> List.of(CatalogEdit.forTable(truncated)));
+            statementPin.close();
+            await().atMost(TIMEOUT)
+                    .until(() -> fixture.metadata.getPinRegistry().advanceHorizon() == queryPin.getVersion());
+            fixture.maintenance.expire(table.id());
+        }
+
+        fixture.tierTable(table);
+
+        assertThat(fixture.readRows(fixture.readHead(table), TABLE_COLUMNS)).hasSize(100);
+    }
+
+    @Test
     void pausedTableRefusesTierAndHoldsItsLog() {
         fixture = new TieringFixture(directory, Map.of("tiering.interval", "100ms", "cut.retention", "0"));
         TableDefinition pausedTable = fixture.createTable(COLUMNS, List.of(), 1);

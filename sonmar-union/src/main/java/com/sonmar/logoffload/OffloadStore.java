@@ -64,7 +64,7 @@ public final class OffloadStore {
     private final @Nullable Long backupVersion;
     private final Set<String> ignoredIndexLocations;
 
-    /** The listed indexes that were written for a backup. */
+    /** The listed indexes that release 0.3 wrote for a backup. */
     private final Map<SegmentRange, String> backupIndexLocations = new ConcurrentHashMap<>();
 
     /** The last listing of each shard's segments, by start position. */
@@ -93,17 +93,18 @@ public final class OffloadStore {
         this.ignoredIndexLocations = ignoredIndexLocations;
     }
 
-    /**
-     * Returns the log of the catalog backup {@code version}. The segments that it writes are visible only to the logs of that
-     * backup and later ones, so they may precede the backup: an earlier catalog would misread their entries.
-     */
-    public OffloadStore forBackup(long version) {
+    /** Returns this log with the additional indexes that release 0.3 wrote for its backups up to {@code version}. */
+    public OffloadStore forLegacyBackup(long version) {
         return new OffloadStore(store, rootLocation, version, ignoredIndexLocations);
     }
 
     /** Returns this log with listings that omit the indexes at {@code locations}. */
     public OffloadStore withoutIndexes(Set<String> locations) {
         return new OffloadStore(store, rootLocation, backupVersion, Set.copyOf(locations));
+    }
+
+    public OffloadedCuts getCuts() {
+        return new OffloadedCuts(store, rootLocation + "cuts/");
     }
 
     /** Returns about how much heap {@code entry} takes. */
@@ -127,7 +128,7 @@ public final class OffloadStore {
                 store.write(getEntriesLocation(range, table.getKey()), bytes);
             }
         });
-        writeIndex(range, ChecksummedCodec.encodeObject(new Index(List.copyOf(blocks))));
+        writeIndex(range, new Index(List.copyOf(blocks)));
     }
 
     /** Returns the object of one table's {@code entries}, and adds its blocks to {@code blocks}. */
@@ -150,7 +151,7 @@ public final class OffloadStore {
 
     /** Declares that {@code range}, whose entries are lost, has none. */
     public void writeEmptySegment(SegmentRange range) {
-        writeIndex(range, ChecksummedCodec.encodeObject(new Index(List.of())));
+        writeIndex(range, new Index(List.of()));
     }
 
     /** Returns the segments of {@code shard} that readers use, in order of their start. */
@@ -180,23 +181,6 @@ public final class OffloadStore {
             }
         });
         return rangesByLocation;
-    }
-
-    /** Deletes the corrupt indexes that were written for backups and end by {@code endPosition}, up to which the other segments are complete. */
-    public void deleteCorruptBackupIndexes(int shard, long endPosition) {
-        runRequests(store.list(rootLocation + shard + "/index-").stream(), location -> {
-            Matcher name = OBJECT_NAME.matcher(location);
-            try {
-                if (name.find() && toRange(shard, name).end() <= endPosition) {
-                    ChecksummedCodec.decodeObject(location, store.read(location), Index.class);
-                }
-            } catch (SonmarException e) {
-                if (!ObjectStore.isDamage(e)) {
-                    throw e;
-                }
-                store.delete(location);
-            }
-        });
     }
 
     /** Returns the absent objects of the segments {@code ranges} of {@code shard} that {@code retention} needs, by segment. */
@@ -234,16 +218,28 @@ public final class OffloadStore {
         store.delete(getIndexLocation(range));
     }
 
-    /** Copies what {@code retention} needs of the segment {@code range} to {@code target}, except {@code skippedLocations}. */
+    /**
+     * Copies what {@code retention} needs of the segment {@code range} to {@code target}, except {@code skippedLocations}. The copy
+     * ends by {@code endPosition}, and its readers see no later entry.
+     */
     public void copySegment(
-            SegmentRange range, SegmentRetention retention, Collection<String> skippedLocations, OffloadStore target) {
+            SegmentRange range,
+            long endPosition,
+            SegmentRetention retention,
+            Collection<String> skippedLocations,
+            OffloadStore target) {
+        SegmentRange copy = new SegmentRange(range.shard(), range.start(), Math.min(range.end(), endPosition));
         for (long tableId : listNeededTables(range, retention)) {
             String location = getEntriesLocation(range, tableId);
             if (!skippedLocations.contains(location)) {
-                store.write(target.getEntriesLocation(range, tableId), store.read(location));
+                store.write(target.getEntriesLocation(copy, tableId), store.read(location));
             }
         }
-        target.writeIndex(range, store.read(getIndexLocation(range)));
+        target.writeIndex(
+                copy,
+                new Index(readIndex(range).blocks().stream()
+                        .filter(block -> block.firstPosition() < copy.end())
+                        .toList()));
     }
 
     /** Returns the first position from {@code position} on that no stored segment covers. */
@@ -365,16 +361,13 @@ public final class OffloadStore {
                 .findFirst();
     }
 
-    private void writeIndex(SegmentRange range, byte[] bytes) {
-        store.write(formatIndexLocation(range, backupVersion == null ? "index" : "index-" + backupVersion), bytes);
+    private void writeIndex(SegmentRange range, Index index) {
+        store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(index));
     }
 
     private String getIndexLocation(SegmentRange range) {
-        return backupIndexLocations.getOrDefault(range, formatIndexLocation(range, "index"));
-    }
-
-    private String formatIndexLocation(SegmentRange range, String directory) {
-        return rootLocation + range.shard() + "/" + directory + "/" + range.start() + "-" + range.end();
+        return backupIndexLocations.getOrDefault(
+                range, rootLocation + range.shard() + "/index/" + range.start() + "-" + range.end());
     }
 
     private String getEntriesLocation(SegmentRange range, long tableId) {

@@ -110,7 +110,10 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
 
     @Override
     public CompletableFuture<CutPositions> findCut(List<Long> minPositions) {
-        return walClient.findCut(minPositions);
+        return walClient
+                .findCut(minPositions)
+                .thenApplyAsync(
+                        cut -> offloadStore.getCuts().findFirstCut(minPositions, cut), Thread::startVirtualThread);
     }
 
     @Override

@@ -20,7 +20,6 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
-import com.sonmar.tiering.BackupStore;
 import com.sonmar.tiering.CompactionPlanner;
 import com.sonmar.tiering.CompactionSelector;
 import com.sonmar.tiering.ObjectCollector;
@@ -73,7 +72,8 @@ final class SyntheticTiering implements AutoCloseable {
                 lease.getId());
         model = new ArchiveModel(table.definition(), locations, options.fileCount(), options.seed());
         committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
-        collector = new ObjectCollector(metadata, archive, new BackupStore(store), tableId, Optional::empty);
+        collector = new ObjectCollector(
+                metadata, archive, metadata.getCatalogStore()::readHistory, tableId, Optional::empty);
         random = new SplittableRandom(options.seed());
     }
 

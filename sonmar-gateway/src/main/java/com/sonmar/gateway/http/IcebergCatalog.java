@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
+import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.PublishedMetadata;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -15,6 +16,8 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.log.LogReader;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.metadata.TableEntry;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -29,8 +32,10 @@ import java.util.regex.Pattern;
  * The read operations of the Iceberg REST catalog protocol, under {@code /iceberg}. A table's snapshot is that of a fresh
  * cut, so its files stay for {@code cut.retention}. Readers bring their own object-store credentials.
  */
-public record IcebergCatalog(SessionServices services, Archive archive, String objectPrefix, Settings settings) {
+public record IcebergCatalog(
+        SessionServices services, LogReader log, Archive archive, String objectPrefix, Settings settings) {
     static final String PATH_PREFIX = "/iceberg/";
+    private static final int MAX_ROUND_COUNT = 10;
     private static final String NAMESPACE = "public";
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
     private static final Pattern PARENT_PARAMETER = Pattern.compile("(?:^|&)parent=([^&]+)");
@@ -132,18 +137,39 @@ public record IcebergCatalog(SessionServices services, Archive archive, String o
     }
 
     private void putTable(ObjectNode body, User user, String name) {
-        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-            TableEntry table = cut.getCatalog()
-                    .findTable(name)
-                    .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
-            services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
-            PublishedMetadata metadata = PublishedMetadata.publishTable(archive, table, objectPrefix);
-            if (metadata.location() != null) {
-                body.put("metadata-location", metadata.location());
+        for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
+            try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
+                TableEntry table = cut.getCatalog()
+                        .findTable(name)
+                        .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
+                services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
+                if (!needsFirstRound(table, cut.getCut().positions())) {
+                    putMetadata(body, table);
+                    return;
+                }
+                services.maintenanceClient()
+                        .tier(table.definition().id(), cut.getCut().positions());
             }
-            body.putRawValue("metadata", new RawValue(metadata.json()));
-            body.putObject("config");
+            services.cutResolver().publish(services.catalogStore().readLatest().getVersion());
         }
+        throw SqlState.SERIALIZATION_FAILURE.toException(
+                "table \"%s\" was reloaded after each of %d tiering rounds", name, MAX_ROUND_COUNT);
+    }
+
+    /** The first rows may belong to the transaction that has created, truncated or renamed the table, which was then never empty. */
+    private boolean needsFirstRound(TableEntry table, List<Long> positions) {
+        LogCoverage coverage = archive.loadCoverage(table);
+        return !coverage.hasRows()
+                && TableLogReader.hasRowChanges(log, table.definition(), coverage.positions(), positions);
+    }
+
+    private void putMetadata(ObjectNode body, TableEntry table) {
+        PublishedMetadata metadata = PublishedMetadata.publishTable(archive, table, objectPrefix);
+        if (metadata.location() != null) {
+            body.put("metadata-location", metadata.location());
+        }
+        body.putRawValue("metadata", new RawValue(metadata.json()));
+        body.putObject("config");
     }
 
     private static HttpFailure toNotFound(SqlState state, String kind, String name) {

@@ -45,6 +45,9 @@ public final class RestorableLogNode implements RoleService {
     private final CompletableFuture<SonmarException> fatalError = new CompletableFuture<>();
     private volatile @Nullable LogNode node;
 
+    /** Confined to {@link #executor}. */
+    private RecordLocations recordLocations = new RecordLocations();
+
     private interface DiskOperation<T> {
         T apply(Disk disk) throws IOException;
     }
@@ -64,6 +67,11 @@ public final class RestorableLogNode implements RoleService {
         }
         context.rpcServer()
                 .register(RestoreProtocol.SCAN, request -> role.submitRequest(disk -> role.scanDisk(disk, request)));
+        context.rpcServer()
+                .register(
+                        RestoreProtocol.READ_RECORDS,
+                        range -> role.submitRequest(
+                                disk -> new RestoreProtocol.Entries(role.recordLocations.readRecords(disk, range))));
         context.rpcServer()
                 .register(RestoreProtocol.FIND_LOG_IDS, logIds -> role.submitRequest(disk -> findLogIds(disk, logIds)));
         context.rpcServer()
@@ -139,6 +147,7 @@ public final class RestorableLogNode implements RoleService {
     }
 
     private void startNode() {
+        recordLocations = new RecordLocations();
         context.metadata().joinCluster();
         node = LogNode.start(context);
         clusterIdFile.storeClusterId(context.metadata().getClusterInfo().clusterId());
@@ -172,7 +181,10 @@ public final class RestorableLogNode implements RoleService {
         Member self = context.self();
         long diskId = DiskIdentity.loadDiskId(disk, request.logId(), new SecureRandom());
         return InventoryBuilder.scanDisk(
-                disk, new Replica(self.name(), self.incarnation(), diskId, self.zone(), self.rpcAddress()), request);
+                disk,
+                new Replica(self.name(), self.incarnation(), diskId, self.zone(), self.rpcAddress()),
+                request,
+                recordLocations);
     }
 
     private <T> T accessDisk(DiskOperation<T> operation) {

@@ -46,6 +46,16 @@ public final class SegmentScanner {
         }
     }
 
+    /** Reads an entry that a scan has found, without verifying it. */
+    public static byte[] readEntry(Disk disk, EntryLocation location) throws IOException {
+        byte[] entry = new byte[location.entryBytes()];
+        disk.read(
+                Segment.getFileName(location.segmentId()),
+                location.offset() + SegmentFormat.FRAME_HEADER_BYTES,
+                ByteBuffer.wrap(entry));
+        return entry;
+    }
+
     static ByteBuffer readPrefix(Disk disk, String fileName) throws IOException {
         ByteBuffer prefix =
                 ByteBuffer.allocate((int) Math.min(SegmentFormat.PREFIX_BYTES, disk.getFileBytes(fileName)));

@@ -64,18 +64,19 @@ public final class ChainBuilder {
 
     /** Returns the longest chain that reaches {@code neededPosition}, from which on the log was never trimmed. */
     public RecoveredShard buildChain(long neededPosition) {
+        return buildChain(neededPosition, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #buildChain(long)}, without the entries from {@code maxEndPosition} on, unless those precede {@code neededPosition}. */
+    public RecoveredShard buildChain(long neededPosition, long maxEndPosition) {
         // An inferred start may be the result of a trim. The preceding epoch's entries before it may then be
         // uncommitted.
         long minPosition = inferredStarts.stream()
                 .filter(start -> start <= neededPosition)
                 .reduce(getRecordedTrimPosition(), Math::max);
-        List<SealedEpoch> epochs = listEpochs(minPosition, Long.MAX_VALUE);
         RangeSet<Long> stored = TreeRangeSet.create();
-        for (SealedEpoch epoch : epochs) {
-            stored.addAll(positionsByEpoch
-                    .getOrDefault(epoch.number(), ImmutableRangeSet.of())
-                    .subRangeSet(Range.closedOpen(epoch.startPosition(), epoch.endPosition())));
-        }
+        listStoredRanges(minPosition, Math.max(neededPosition, maxEndPosition))
+                .forEach(range -> stored.add(Range.closedOpen(range.startPosition(), range.endPosition())));
         Range<Long> preceding = stored.rangeContaining(neededPosition - 1);
         Range<Long> following = stored.rangeContaining(neededPosition);
         long start = preceding == null ? neededPosition : preceding.lowerEndpoint();
@@ -92,6 +93,23 @@ public final class ChainBuilder {
                 nextEpoch,
                 keys.hasLostKeys(manifest),
                 findLossReason(start, end));
+    }
+
+    /** Returns the untrimmed entries that some disk has in the epoch of their position, in ascending order. */
+    List<EntryRange> listStoredRanges() {
+        return listStoredRanges(getRecordedTrimPosition(), Long.MAX_VALUE);
+    }
+
+    private List<EntryRange> listStoredRanges(long start, long end) {
+        return listEpochs(start, end).stream()
+                .flatMap(epoch -> positionsByEpoch
+                        .getOrDefault(epoch.number(), ImmutableRangeSet.of())
+                        .subRangeSet(Range.closedOpen(epoch.startPosition(), epoch.endPosition()))
+                        .asRanges()
+                        .stream()
+                        .map(range ->
+                                new EntryRange(shard, epoch.number(), range.lowerEndpoint(), range.upperEndpoint())))
+                .toList();
     }
 
     /** Divides the positions from {@code start} to {@code end} among the epochs. A later epoch takes precedence. */

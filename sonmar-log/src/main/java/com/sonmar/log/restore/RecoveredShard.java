@@ -1,5 +1,6 @@
 package com.sonmar.log.restore;
 
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.KeyManifest;
 import com.sonmar.log.protocol.Replica;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of a shard that the log nodes' disks hold together, without a gap.
+ * The entries of a shard that the log nodes' disks hold together, without a gap. Its positions are physical: staging indexes, or record indexes.
  *
  * @param epochs the chain from {@code trimPosition} to {@code endPosition}
  * @param nextEpoch is above every epoch on the disks
@@ -26,6 +27,13 @@ public record RecoveredShard(
         long nextEpoch,
         boolean hasLostKeys,
         @Nullable String lossReason) {
+    boolean hasPart(StagedPart part) {
+        return epochs.stream()
+                .anyMatch(epoch -> epoch.number() == part.epoch()
+                        && epoch.startPosition() <= part.index()
+                        && part.index() < epoch.endPosition());
+    }
+
     /** Returns this shard with no entries, starting at {@code position}. */
     public RecoveredShard withoutEntries(long position, String reason) {
         return new RecoveredShard(

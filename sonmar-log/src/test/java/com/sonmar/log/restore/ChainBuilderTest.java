@@ -12,6 +12,7 @@ import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import com.sonmar.log.restore.RestoreProtocol.StoredRun;
 import com.sonmar.rpc.NodeAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -96,7 +97,14 @@ class ChainBuilderTest {
 
     private static Inventory createKeyDisk(int nodeIndex, StoredRun... runs) {
         return new Inventory(
-                NODES.get(nodeIndex), List.of(FIRST_EPOCH), List.of(), List.of(runs), List.of(), List.of());
+                NODES.get(nodeIndex),
+                List.of(FIRST_EPOCH),
+                List.of(),
+                List.of(runs),
+                List.of(),
+                List.of(),
+                Map.of(),
+                null);
     }
 
     /** Each run has 10 positions and 2 blocks. */
@@ -110,7 +118,15 @@ class ChainBuilderTest {
     }
 
     private static Inventory createDisk(int nodeIndex, ShardRecord record, EntryRange... ranges) {
-        return new Inventory(NODES.get(nodeIndex), List.of(record), List.of(ranges), List.of(), List.of(), List.of());
+        return new Inventory(
+                NODES.get(nodeIndex),
+                List.of(record),
+                List.of(ranges),
+                List.of(),
+                List.of(),
+                List.of(),
+                Map.of(),
+                null);
     }
 
     private static EntryRange createRange(long epoch, long startPosition, long endPosition) {

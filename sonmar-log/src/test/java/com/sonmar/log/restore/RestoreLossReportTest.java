@@ -12,6 +12,7 @@ import com.sonmar.log.restore.RestoreProtocol.StoredRun;
 import com.sonmar.rpc.NodeAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -111,7 +112,9 @@ class RestoreLossReportTest {
                         List.of(new EntryRange(0, 1, 0, 50)),
                         runs,
                         List.of(),
-                        List.of()))
+                        List.of(),
+                        Map.of(),
+                        null))
                 .toList();
         return new ChainBuilder(0, disks).buildChain(0);
     }

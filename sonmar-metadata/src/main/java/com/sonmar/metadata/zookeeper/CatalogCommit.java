@@ -33,22 +33,6 @@ final class CatalogCommit {
     /** The first version of {@code unconfirmed} that this commit creates. */
     private long unconfirmedVersion;
 
-    /** Thrown for a change that has not taken effect and never will. */
-    static final class RefusedException extends SonmarException {
-        private static final long serialVersionUID = 1L;
-
-        private final CommitOutcome.Reason reason;
-
-        RefusedException(CommitOutcome.Reason reason) {
-            super(SqlState.SERIALIZATION_FAILURE, "the catalog change was refused: " + reason);
-            this.reason = reason;
-        }
-
-        CommitOutcome.Reason getReason() {
-            return reason;
-        }
-    }
-
     /**
      * @param createEdits derives the edits from the latest catalog, or throws
      * @param conditions checks that lease nodes exist
@@ -137,7 +121,7 @@ final class CatalogCommit {
         } catch (KeeperException.NoNodeException e) {
             // The version is still free, and an earlier attempt would fail the same condition.
             unconfirmed = null;
-            throw new RefusedException(CommitOutcome.Reason.LEASE_LOST);
+            throw new CommitOutcome.RefusedException(CommitOutcome.Reason.LEASE_LOST);
         }
     }
 }

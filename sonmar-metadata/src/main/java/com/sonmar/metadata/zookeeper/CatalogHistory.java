@@ -124,7 +124,13 @@ final class CatalogHistory {
                             .stream())
                     .toList();
             if (!expired.isEmpty() || !retained.isEmpty() || !saved.isEmpty()) {
-                histories.add(new TableHistory(tableId, expired, List.copyOf(retained.values()), saved, isIdle));
+                histories.add(new TableHistory(
+                        tableId,
+                        expired,
+                        List.copyOf(retained.values()),
+                        saved,
+                        isIdle,
+                        retained.floorKey(horizon) != null));
             }
         });
         return histories;
@@ -158,15 +164,16 @@ final class CatalogHistory {
         return versions;
     }
 
-    /** Returns the changes that would remain if the horizon were the latest version. */
-    List<CatalogBackup.Version> listBackupVersions() {
-        CatalogHistory advanced = new CatalogHistory(changes, latest.getVersion());
-        NavigableMap<Long, CatalogChange> remaining = new TreeMap<>(changes);
+    /** Returns the changes that would remain if {@code version} were both the latest version and the horizon. */
+    List<CatalogBackup.Version> listBackupVersions(long version) {
+        if (version < horizon) {
+            throw Horizon.createExpiredError(version);
+        }
+        NavigableMap<Long, CatalogChange> remaining = new TreeMap<>(changes.headMap(version, true));
+        CatalogHistory advanced = new CatalogHistory(new TreeMap<>(remaining), version);
         advanced.listTableHistories()
                 .forEach(table -> remaining.keySet().removeAll(table.expired().keySet()));
-        new CatalogHistory(remaining, latest.getVersion())
-                .listObsoleteVersions()
-                .forEach(remaining::remove);
+        new CatalogHistory(remaining, version).listObsoleteVersions().forEach(remaining::remove);
         return toBackupVersions(remaining);
     }
 

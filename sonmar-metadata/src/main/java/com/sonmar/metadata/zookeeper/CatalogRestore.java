@@ -59,7 +59,8 @@ final class CatalogRestore {
                 Op.setData(Znodes.ROOT, Znodes.encode(backup.cluster()), Znodes.ANY_VERSION),
                 RestoreLock.createRelease()));
         // All records together may exceed a transaction. The log nodes wait for that of shard 0.
-        for (int shard = 1; shard < backup.cluster().shardCount(); shard++) {
+        // The commit shard follows the data shards.
+        for (int shard = 1; shard <= backup.cluster().shardCount(); shard++) {
             String path = Znodes.getPath(Znodes.EPOCHS, shard);
             List<Op> replacement = new ArrayList<>(List.of(
                     Op.check(Znodes.CATALOG, 0),

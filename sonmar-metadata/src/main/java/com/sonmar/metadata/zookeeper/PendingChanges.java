@@ -81,7 +81,7 @@ final class PendingChanges {
             awaitOrAbortChange(zooKeeper);
             throw e;
         } catch (KeeperException.NoNodeException e) {
-            throw new CatalogCommit.RefusedException(CommitOutcome.Reason.LEASE_LOST);
+            throw new CommitOutcome.RefusedException(CommitOutcome.Reason.LEASE_LOST);
         }
         return new PendingChange(
                 commitId,

@@ -20,7 +20,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.metadata.zookeeper.CatalogCache.Scope;
-import com.sonmar.metadata.zookeeper.CatalogCommit.RefusedException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +27,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -175,14 +173,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
             ArchivePointer newPointer,
             TaskLease lease,
             boolean isContentChange) {
-        Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
-            TableEntry entry = catalog.findTable(tableId)
-                    .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
-            if (!Objects.equals(entry.archive(), expectedPointer) || !precondition.test(catalog)) {
-                throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
-            }
-            return List.of(CatalogEdit.forTable(entry.withArchive(newPointer)));
-        };
+        Function<Catalog, List<CatalogEdit>> createEdits =
+                catalog -> List.of(CatalogEdit.forArchive(catalog, tableId, precondition, expectedPointer, newPointer));
         if (!lease.isHeld()) {
             return new CommitOutcome.Refused(CommitOutcome.Reason.LEASE_LOST);
         }
@@ -191,14 +183,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
             return new CommitOutcome.Committed(
                     new CatalogCommit(cache, quota, pendingChanges, createEdits, isContentChange, leaseChecks)
                             .execute(session));
-        } catch (RefusedException e) {
-            return new CommitOutcome.Refused(e.getReason());
         } catch (SonmarException e) {
-            return switch (e.getState()) {
-                case STATEMENT_COMPLETION_UNKNOWN -> new CommitOutcome.Unknown(e);
-                case SYSTEM_ERROR -> new CommitOutcome.Refused(CommitOutcome.Reason.METADATA_UNAVAILABLE);
-                default -> throw e;
-            };
+            return CommitOutcome.fromFailure(e);
         }
     }
 
@@ -254,8 +240,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     }
 
     @Override
-    public CatalogBackup createBackup(ClusterInfo cluster) {
-        return new CatalogBackup(cluster, cache.readHistory(Scope.NEW_CHANGES).listBackupVersions());
+    public CatalogBackup createBackup(ClusterInfo cluster, long version) {
+        return new CatalogBackup(cluster, readHistoryWithVersion(version).listBackupVersions(version));
     }
 
     @Override

@@ -24,7 +24,8 @@ class BackupWithSavedCutTest extends SingleServerTest {
         CatalogStore store = client.getCatalogStore();
         long tableId = createTable(client, "events");
         store.advanceIdleTables(store.readLatest().getTables(), BACKUP_ENDS, Instant.EPOCH);
-        CatalogBackup backup = store.createBackup(client.getClusterInfo());
+        CatalogBackup backup =
+                store.createBackup(client.getClusterInfo(), store.readLatest().getVersion());
         store.editCatalog(catalog ->
                 List.of(CatalogEdit.forTable(catalog.getTable(tableId).withArchive(createPointer(1)))));
         long cutVersion = store.advanceIdleTables(store.readLatest().getTables(), LATER_ENDS, Instant.EPOCH)

@@ -180,7 +180,7 @@ class CatalogStoreTest extends SingleServerTest {
         histories.forEach(store::removeExpired);
         assertThat(store.readHistory())
                 .containsExactly(new TableHistory(
-                        keptId, new TreeMap<>(), histories.get(0).retained(), List.of(), false));
+                        keptId, new TreeMap<>(), histories.get(0).retained(), List.of(), false, true));
         CatalogStore reader = ensemble.connect("reader").getCatalogStore();
         assertThat(reader.getVersion(pinnedVersion).getTables())
                 .containsExactly(histories.get(0).retained().getFirst());

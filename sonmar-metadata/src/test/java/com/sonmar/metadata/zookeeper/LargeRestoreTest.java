@@ -23,15 +23,15 @@ class LargeRestoreTest extends SingleServerTest {
         CatalogBackup backup = new CatalogBackup(
                         new ClusterInfo("cluster", empty.shardCount(), "log", empty.startPositions()), List.of())
                 .withEdit(5, CatalogEdit.NONE);
-        List<byte[]> invalidRecords = new ArrayList<>(Collections.nCopies(empty.shardCount(), new byte[1]));
-        invalidRecords.set(empty.shardCount() - 1, new byte[1 << 20]);
+        List<byte[]> invalidRecords = new ArrayList<>(Collections.nCopies(empty.shardCount() + 1, new byte[1]));
+        invalidRecords.set(empty.shardCount(), new byte[1 << 20]);
         assertThatThrownBy(() -> restore.restoreCatalog(backup, List.of(), invalidRecords))
                 .hasMessageContaining("exceeds the limit");
 
-        restore.restoreCatalog(backup, List.of(), Collections.nCopies(empty.shardCount(), new byte[RECORD_BYTES]));
+        restore.restoreCatalog(backup, List.of(), Collections.nCopies(empty.shardCount() + 1, new byte[RECORD_BYTES]));
 
         EpochStore epochs = ensemble.connect("log").getEpochStore();
-        for (int shard = 0; shard < empty.shardCount(); shard++) {
+        for (int shard = 0; shard <= empty.shardCount(); shard++) {
             VersionedBytes record = epochs.read(shard).join();
             assertThat(record.data()).hasSize(RECORD_BYTES);
             assertThat(record.version()).isEqualTo(1);

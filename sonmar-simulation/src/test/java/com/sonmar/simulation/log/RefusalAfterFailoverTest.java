@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -71,7 +72,7 @@ class RefusalAfterFailoverTest {
             SegmentScanner.scanDisk(
                     cluster.getHost(replica).disk,
                     (key, _, _) -> ranges.add(new EntryRange(0, key.epoch(), key.position(), key.position() + 1)));
-            disks.add(new Inventory(replica, List.of(record), ranges, List.of(), List.of(), List.of()));
+            disks.add(new Inventory(replica, List.of(record), ranges, List.of(), List.of(), List.of(), Map.of(), null));
         }
         assertThat(new ChainBuilder(0, disks).buildChain(0).epochs()).startsWith(new SealedEpoch(1, 0, 1));
     }

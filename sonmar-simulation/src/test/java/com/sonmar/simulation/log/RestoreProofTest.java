@@ -13,6 +13,7 @@ import com.sonmar.log.restore.RecoveredShard;
 import com.sonmar.log.restore.RestoreProtocol;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import com.sonmar.logserver.restore.InventoryBuilder;
+import com.sonmar.logserver.restore.RecordLocations;
 import com.sonmar.logserver.wal.DiskIdentity;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.simulation.environment.Scheduler;
@@ -160,7 +161,8 @@ class RestoreProofTest {
             try {
                 long diskId = DiskIdentity.loadDiskId(disk, LOG_ID, scheduler.random);
                 Replica node = new Replica(host.name, 0, diskId, "", new NodeAddress(host.name, 1));
-                return InventoryBuilder.scanDisk(disk, node, new RestoreProtocol.Scan(LOG_ID, 0));
+                return InventoryBuilder.scanDisk(
+                        disk, node, new RestoreProtocol.Scan(LOG_ID, 0), new RecordLocations());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

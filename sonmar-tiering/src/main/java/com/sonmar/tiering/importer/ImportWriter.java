@@ -5,19 +5,15 @@ import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.ImportLedger;
-import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject.WriteLock;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
-import com.sonmar.log.ReadRequest;
-import com.sonmar.log.ReadResult;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.LatestPins;
@@ -25,7 +21,6 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
-import com.sonmar.metadata.WriteLocks;
 import com.sonmar.tiering.WriterPool;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,16 +41,12 @@ final class ImportWriter {
     private final Archive archive;
     private final TableDefinition table;
     private final long plannedTruncateVersion;
+    private final TaskLease lease;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
     private final Consumer<String> progress;
     private final List<WrittenFile> pendingFiles = new ArrayList<>();
     private final List<ImportLedger.Source> pendingSources = new ArrayList<>();
-    private final List<WriteLock> ownLocks = new ArrayList<>();
-
-    /** {@code table} without the dropped columns that a commit has checked. */
-    private TableDefinition uncheckedTable;
-
     private long writtenRowCount;
     private int committedSourceCount;
     private long lastCommitNanos = System.nanoTime();
@@ -75,7 +66,7 @@ final class ImportWriter {
         this.log = log;
         this.archive = archive;
         this.table = table;
-        uncheckedTable = table;
+        this.lease = lease;
         this.plannedTruncateVersion = plannedTruncateVersion;
         this.progress = progress;
         locations = new ObjectLocations(
@@ -83,27 +74,6 @@ final class ImportWriter {
                         archive.getStore(), metadata.getClusterInfo().getObjectPrefix(), table.id()),
                 lease.getId());
         committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
-    }
-
-    /** Throws if the table has a row in the log. The caller holds a pin on the version of {@code entry}. */
-    static void checkNoLoggedWrite(Archive archive, LogClient log, TableEntry entry) {
-        LogCoverage coverage = archive.loadCoverage(entry);
-        List<Long> endPositions = Futures.getResult(log.runCutRound()).positions();
-        boolean hasWrite = coverage.hasRows();
-        for (int shard = 0; shard < endPositions.size(); shard++) {
-            long position = coverage.positions().get(shard);
-            while (!hasWrite && position < endPositions.get(shard)) {
-                ReadResult result = Futures.getResult(log.read(new ReadRequest(
-                        shard, position, entry.definition().id(), LogClient.MAX_PAYLOAD_BYTES, PROGRESS_INTERVAL)));
-                hasWrite = result.entries().stream().anyMatch(logged -> logged.rowCount() > 0);
-                position = result.nextPosition();
-            }
-        }
-        if (hasWrite) {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                    "table \"%s\" has a primary key and has been written to; a keyed table takes imports only before its first logged write",
-                    entry.definition().name());
-        }
     }
 
     /** Writes and commits the files of {@code plan}, and returns their row count. */
@@ -163,7 +133,7 @@ final class ImportWriter {
                 Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
                 TableEntry head = catalog.getTable(table.id());
                 headDefinition = head.definition();
-                checkNoColumnCopied(catalog);
+                checkNoColumnDropped(head.definition());
                 checkNoNameReused(catalog);
                 if (head.definition().truncateVersion() != plannedTruncateVersion) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
@@ -176,7 +146,10 @@ final class ImportWriter {
                 SnapshotChange.Import change = new SnapshotChange.Import(
                         List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles, copies);
                 return table.isKeyed() && change.changesRows()
-                        ? commitWithoutLoggedWrite(head, change)
+                        ? committer.commitChange(
+                                head,
+                                change,
+                                new UnwrittenTableGuard(archive, log, metadata.getCatalogStore(), lease, head))
                         : committer.commitChange(head, change);
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SERIALIZATION_FAILURE
@@ -201,34 +174,14 @@ final class ImportWriter {
         }
     }
 
-    private void checkNoColumnCopied(Catalog catalog) {
-        List<Column> copiedColumns = new WriteLocks(metadata.getCatalogStore())
-                .listCopiedColumns(uncheckedTable, catalog, ownLocks::contains);
-        if (!copiedColumns.isEmpty()) {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                    "column \"%s\" of table \"%s\" was dropped during the import; run the import again",
-                    copiedColumns.getFirst().name(), table.name());
-        }
-        List<Integer> columnIds = catalog.getTable(table.id()).definition().columns().stream()
-                .map(Column::id)
-                .toList();
-        uncheckedTable = table.withColumns(table.columns().stream()
-                .filter(column -> columnIds.contains(column.id()))
-                .toList());
-    }
-
-    /** The lock holds back a write that would land between the check and the barrier, and hide an imported row that it has not read. */
-    private Catalog commitWithoutLoggedWrite(TableEntry head, SnapshotChange change) {
-        WriteLocks locks = new WriteLocks(metadata.getCatalogStore());
-        Catalog locked = locks.addLocks(List.of(table.id()));
-        WriteLock lock = locked.getWriteLocks().getLast();
-        ownLocks.add(lock);
-        try {
-            Futures.getResult(log.writeBarrier(locked.getContentVersion()));
-            checkNoLoggedWrite(archive, log, head);
-            return committer.commitChange(head, change, List.of(lock));
-        } finally {
-            Futures.getResult(log.writeBarrier(locks.removeLocks(List.of(lock)).getContentVersion()));
+    /** The transaction that has dropped a column may have copied it, without the values of this import. */
+    private void checkNoColumnDropped(TableDefinition current) {
+        for (Column column : table.columns()) {
+            if (current.columns().stream().noneMatch(other -> other.id() == column.id())) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "column \"%s\" of table \"%s\" was dropped during the import; run the import again",
+                        column.name(), table.name());
+            }
         }
     }
 }

@@ -81,7 +81,7 @@ public final class Importer {
                             !table.isKeyed() || !archive.loadCoverage(entry).hasRows());
                     plan = planner.getPlan();
                     if (table.isKeyed() && plan.changesTable()) {
-                        ImportWriter.checkNoLoggedWrite(archive, log, entry);
+                        UnwrittenTableGuard.checkNoLoggedWrite(archive, log, entry);
                         progress.accept("Checking that primary keys are unique");
                         new DuplicateKeyCheck(table, listKeySources(table, rows, plan), pool).checkKeys();
                     }

@@ -15,6 +15,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
+import com.sonmar.log.LogClient;
 import com.sonmar.tiering.TieringFixture;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -144,6 +146,35 @@ class ImporterTest {
         assertThat(fixture.readRows(fixture.readHead(table), List.of(0)))
                 .map(List::getFirst)
                 .containsExactlyInAnyOrder(1L, 3L);
+    }
+
+    @Test
+    void keyedImportIsRefusedAfterAWriteBetweenItsCheckAndItsCommit() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        writeIds("a.parquet", 1, 2);
+        LogClient log =
+                fixture.interceptCalls("commit", _ -> fixture.appendChanges(table, Batch.of(LongVector.of(2)), null));
+
+        assertThatThrownBy(() -> importDirectory(table, log))
+                .hasMessageContaining("only before its first logged write");
+
+        assertThat(fixture.readHead(table).archive()).isNull();
+    }
+
+    @Test
+    void keyedImportCommitsOnceAfterAnotherWriterHasAbortedItsChange() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        writeIds("a.parquet", 1, 2);
+        AtomicInteger commitCount = new AtomicInteger();
+
+        importDirectory(table, fixture.interceptCalls("commit", _ -> {
+            if (commitCount.incrementAndGet() == 1) {
+                fixture.metadata.getCatalogStore().addContentVersion();
+            }
+        }));
+
+        assertThat(commitCount).hasValue(2);
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(0))).hasSize(2);
     }
 
     static Stream<Arguments> listLosslessValues() {
@@ -414,6 +445,11 @@ class ImporterTest {
 
     private ImportResult importDirectory(TableDefinition table) {
         return importPath(table, directory);
+    }
+
+    private void importDirectory(TableDefinition table, LogClient log) {
+        new Importer(fixture.metadata, log, fixture.store, _ -> {})
+                .importFiles(table.name(), List.of(directory), ChangedFilePolicy.REFUSE);
     }
 
     private static ImportResult importPath(TableDefinition table, Path path) {
