@@ -2,14 +2,12 @@ package com.sonmar.logserver;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.replication.EntryReader;
 import com.sonmar.logserver.replication.FetchQueue;
 import com.sonmar.logserver.replication.PeerMonitor;
 import com.sonmar.logserver.replication.PeerProtocol;
@@ -18,7 +16,6 @@ import com.sonmar.logserver.replication.RelayedEpochStore;
 import com.sonmar.logserver.replication.ReplicationContext;
 import com.sonmar.logserver.replication.ReplicationOptions;
 import com.sonmar.logserver.replication.Shard;
-import com.sonmar.logserver.replication.ShardReader;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.wal.DiskIdentity;
 import com.sonmar.logserver.wal.ShardRecordFiles;
@@ -27,41 +24,34 @@ import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
 import com.sonmar.rpc.NodeAddress;
-import com.sonmar.rpc.RpcMethod;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A log node's protocol: routes requests to its shards and drives their periodic work, all on one event loop. */
+/** A log node's protocol: assembles its shards and drives their periodic work, all on one event loop. */
 public final class LogServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogServer.class);
     private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(1);
 
     private final ServerEnvironment environment;
     private final ReplicationContext context;
-    private final ShardReader reader;
-    private final EntryAdmission admission;
+    private final ShardSet shards;
+    private final RequestRouter router;
+
+    /** The data shards and the commit shard. */
     private final int shardCount;
+
     private final String logId;
     private final Duration scrubInterval;
     private final List<Long> startPositions;
-
-    /** The shards whose record is known. */
-    private final Map<Integer, Shard> shards = new TreeMap<>();
 
     private final Set<Integer> shardsBeingCreated = new HashSet<>();
     private volatile boolean isReady;
@@ -84,7 +74,7 @@ public final class LogServer {
             Settings settings)
             throws IOException {
         this.environment = environment;
-        shardCount = cluster.shardCount();
+        shardCount = cluster.shardCount() + 1;
         logId = cluster.logId();
         scrubInterval = settings.get(LogServerSettings.SCRUB_INTERVAL);
         startPositions = cluster.startPositions();
@@ -100,7 +90,7 @@ public final class LogServer {
                 LogServerSettings.getWalOptions(settings),
                 EntryStore::createStateBuilder);
         EntryStore store = new EntryStore(loop, wal, shardCount, LogServerSettings.getCacheBytes(settings));
-        ReplicationOptions options = LogServerSettings.getReplicationOptions(settings, shardCount);
+        ReplicationOptions options = LogServerSettings.getReplicationOptions(settings);
         PeerMonitor peers = new PeerMonitor(self, loop, environment.rpcClient(), options, shardCount);
         EpochStore epochStore = new RelayedEpochStore(environment.epochStore(), loop, environment.rpcClient(), peers);
         context = new ReplicationContext(
@@ -117,8 +107,9 @@ public final class LogServer {
                 options,
                 minPositions,
                 environment.meters());
-        reader = new ShardReader(loop, store);
-        admission = new EntryAdmission(loop, LogServerSettings.getMaxPendingEntryBytes());
+        EntryReader reader = new EntryReader(loop, store);
+        shards = new ShardSet(context, reader, cluster.shardCount());
+        router = new RequestRouter(environment, context, shards, reader);
     }
 
     public void start() {
@@ -128,49 +119,8 @@ public final class LogServer {
             expireWriteRecords();
             scheduleIdentityScrub();
         });
-        registerWithAdmission(
-                ClientProtocol.APPEND,
-                request -> request.entry().length,
-                request -> getShard(request.shard()).append(request));
-        register(
-                ClientProtocol.CUT,
-                context.loop()::executeUnordered,
-                request -> CompletableFuture.completedFuture(confirmCut(request)));
-        register(
-                ClientProtocol.LIST_TABLES,
-                request -> reader.listTables(getShard(request.shard()), request.fromPosition()));
-        environment
-                .rpcServer()
-                .registerWithReservation(
-                        ClientProtocol.READ,
-                        (request, reservation) -> submitRequest(
-                                context.loop(),
-                                _ -> reader.read(getShard(request.shard()), request, reservation),
-                                request));
-        register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
-        register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
-        registerWithAdmission(
-                PeerProtocol.REPLICATE,
-                request -> request.entries().stream()
-                        .mapToLong(entry -> entry.length)
-                        .sum(),
-                request -> getShard(request.shard()).replicate(request));
-        register(PeerProtocol.FETCH, reader::fetch);
-        register(PeerProtocol.READ_RECORD, request -> environment.epochStore().read(request.shard()));
-        register(
-                PeerProtocol.REPLACE_RECORD,
-                request -> environment
-                        .epochStore()
-                        .compareAndSet(request.shard(), request.expectedVersion(), request.data()));
-        register(PeerProtocol.ANNOUNCE, record -> {
-            context.directory().adopt(record);
-            return CompletableFuture.completedFuture(true);
-        });
-        register(PeerProtocol.FENCE, request -> {
-            context.directory().adopt(request.record());
-            return CompletableFuture.completedFuture(
-                    getShard(request.record().shard()).answerFence(request));
-        });
+        router.registerClientMethods();
+        router.registerPeerMethods(this::getStatus);
         Gauge.builder("sonmar.log.wal.bytes", () -> walBytes).register(context.meters());
         Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.writable.nodes", () -> writableNodeCount).register(context.meters());
@@ -212,69 +162,13 @@ public final class LogServer {
         isStopped = true;
         isReady = false;
         context.directory().stop();
-        shards.values().forEach(Shard::stop);
-    }
-
-    private <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        register(method, context.loop(), handler);
-    }
-
-    private <Q, R> void register(RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
-        environment.rpcServer().register(method, request -> submitRequest(executor, handler, request));
-    }
-
-    private <Q, R> void registerWithAdmission(
-            RpcMethod<Q, R> method, ToLongFunction<Q> countEntryBytes, Function<Q, CompletableFuture<R>> handler) {
-        environment.rpcServer().register(method, request -> {
-            long entryBytes = countEntryBytes.applyAsLong(request);
-            return submitRequest(task -> admission.submitTask(entryBytes, task), handler, request);
-        });
-    }
-
-    private <Q, R> CompletableFuture<R> submitRequest(
-            Executor executor, Function<Q, CompletableFuture<R>> handler, Q request) {
-        CompletableFuture<R> reply = new CompletableFuture<>();
-        executor.execute(() -> handleRequest(handler, request, reply));
-        return reply;
-    }
-
-    private <Q, R> void handleRequest(
-            Function<Q, CompletableFuture<R>> handler, Q request, CompletableFuture<R> reply) {
-        try {
-            if (isStopped) {
-                throw SqlState.CANNOT_CONNECT_NOW.toException(
-                        "log node %s has stopped", context.self().name());
-            }
-            handler.apply(request).whenComplete((result, failure) -> {
-                if (failure == null) {
-                    reply.complete(result);
-                } else {
-                    reply.completeExceptionally(SonmarException.from(failure));
-                }
-            });
-        } catch (SonmarException e) {
-            reply.completeExceptionally(e);
-        }
-    }
-
-    private Shard getShard(int index) {
-        Shard shard = shards.get(index);
-        if (shard == null) {
-            throw SqlState.CANNOT_CONNECT_NOW.toException(
-                    "log node %s has no record of shard %d", context.self().name(), index);
-        }
-        return shard;
+        router.stop();
+        shards.stop();
     }
 
     private void applyRecord(ShardRecord record) {
-        if (isStopped) {
-            return;
-        }
-        Shard shard = shards.get(record.shard());
-        if (shard == null) {
-            shards.put(record.shard(), new Shard(context, record));
-        } else {
-            shard.applyRecord(record);
+        if (!isStopped) {
+            shards.applyRecord(record);
         }
     }
 
@@ -292,18 +186,12 @@ public final class LogServer {
                         }));
     }
 
-    private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {
-        ClientProtocol.CutReply reply = new ClientProtocol.CutReply(new ArrayList<>(), new ArrayList<>());
-        shards.values().forEach(shard -> shard.confirmCut(request, reply));
-        return reply;
-    }
-
     private PeerProtocol.NodeStatus getStatus() {
         List<Long> liveIncarnations = context.peers().getLiveStatuses().stream()
                 .map(status -> status.replica().incarnation())
                 .toList();
         List<PeerProtocol.ShardStatus> shardStatuses = IntStream.range(0, shardCount)
-                .mapToObj(shards::get)
+                .mapToObj(shards::findShard)
                 .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0, 0) : shard.getStatus())
                 .toList();
         return new PeerProtocol.NodeStatus(
@@ -325,7 +213,8 @@ public final class LogServer {
         // A node whose metadata session has expired is still a replica.
         Set<NodeAddress> addresses =
                 new LinkedHashSet<>(environment.memberAddresses().get());
-        shards.values().forEach(shard -> shard.getRecord().getHolders().forEach(node -> addresses.add(node.address())));
+        shards.getKnownShards()
+                .forEach(shard -> shard.getRecord().getHolders().forEach(node -> addresses.add(node.address())));
         context.peers().runTick(getStatus(), addresses);
         for (int index = 0; index < shardCount; index++) {
             refreshIfStale(index);
@@ -333,30 +222,24 @@ public final class LogServer {
                 createShard(index);
             }
         }
-        shards.values().forEach(Shard::runTick);
+        shards.runTick();
         context.store().updateDiskSpace();
-        if (!context.wal().isVerified() || shards.values().stream().anyMatch(Shard::hasCorruptEntry)) {
+        if (!context.wal().isVerified() || shards.getKnownShards().stream().anyMatch(Shard::hasCorruptEntry)) {
             isReady = false;
-        } else if (!isReady
-                && shards.size() == shardCount
-                && shards.values().stream().allMatch(Shard::isHealthy)) {
+        } else if (!isReady && shards.allMatch(Shard::isHealthy)) {
             LOGGER.info("log node {} is ready", context.self().name());
             isReady = true;
         }
-        isDrained = isDraining
-                && shards.size() == shardCount
-                && shards.values().stream().allMatch(Shard::isReplicatedElsewhere);
+        isDrained = isDraining && shards.allMatch(Shard::isReplicatedElsewhere);
         isIsolated = context.peers().isIsolated();
         isWritable = context.wal().isWritable();
         writableNodeCount = context.peers().getLiveStatuses().stream()
                 .filter(PeerProtocol.NodeStatus::isWritable)
                 .count();
         walBytes = context.wal().getUsedBytes();
-        ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
-        idempotencyUsage = shards.values().stream()
-                .mapToDouble(Shard::getIdempotencyUsage)
-                .max()
-                .orElse(0);
+        ledShardCount = shards.getKnownShards().stream().filter(Shard::isLeader).count();
+        idempotencyUsage = (double) context.store().getHeapBytes()
+                / context.options().keys().maxHeapBytes();
     }
 
     private void refreshIfStale(int index) {
@@ -374,12 +257,13 @@ public final class LogServer {
                 "the metadata has no record of shard %s, although this node has entries of it",
                 index);
         if (shardsBeingCreated.add(index)) {
-            Shard.createFirstEpoch(context, index, startPositions.get(index), () -> shardsBeingCreated.remove(index));
+            long startPosition = index < startPositions.size() ? startPositions.get(index) : 0;
+            Shard.createFirstEpoch(context, index, startPosition, () -> shardsBeingCreated.remove(index));
         }
     }
 
     private void expireWriteRecords() {
-        context.store().expireWriteRecords(context.options().keys().retention());
+        shards.expireWriteRecords();
         context.loop().schedule(EXPIRY_INTERVAL, this::expireWriteRecords);
     }
 }

@@ -17,6 +17,10 @@ public final class LogServerSettings {
             "log.rebalance-delay", "10s", "How long the live log nodes must be unchanged before shards are balanced.");
     public static final Setting<Duration> IDEMPOTENCY_RETENTION =
             Setting.ofDuration("log.idempotency-retention", "65m", "How long an idempotency key is remembered.");
+    public static final Setting<Duration> STAGING_TIMEOUT = Setting.ofDuration(
+            "log.staging-timeout",
+            "1m",
+            "How long trimming keeps the staged rows of a transaction that has not committed.");
     public static final Setting<Long> CACHE_SIZE = Setting.ofByteSize(
             "log.cache-size", "64MiB", "The cache of a log node's newest entries, at most an eighth of its heap.");
     public static final Setting<Long> SEGMENT_SIZE =
@@ -36,6 +40,7 @@ public final class LogServerSettings {
             FAILURE_TIMEOUT,
             REBALANCE_DELAY,
             IDEMPOTENCY_RETENTION,
+            STAGING_TIMEOUT,
             CACHE_SIZE,
             SEGMENT_SIZE,
             MAX_SPARE_SIZE,
@@ -46,6 +51,7 @@ public final class LogServerSettings {
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
     private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final long MAX_RUN_HEAP_BYTES = 2 << 20;
+    private static final long MAX_BYTES_PER_HASH = 64;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private LogServerSettings() {}
@@ -73,16 +79,13 @@ public final class LogServerSettings {
         return HEAP_BYTES / 16;
     }
 
-    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes an eighth if a node leads every shard. */
-    static ReplicationOptions getReplicationOptions(Settings settings, int shardCount) {
-        long shardHeapBytes = HEAP_BYTES / shardCount;
+    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes an eighth. */
+    static ReplicationOptions getReplicationOptions(Settings settings) {
         return new ReplicationOptions(
                 settings.get(FAILURE_TIMEOUT),
                 settings.get(REBALANCE_DELAY),
-                new KeyOptions(
-                        settings.get(IDEMPOTENCY_RETENTION),
-                        Math.min(MAX_RUN_HEAP_BYTES, shardHeapBytes / 10),
-                        shardHeapBytes / 2),
-                shardHeapBytes / 8 / Long.BYTES);
+                settings.get(STAGING_TIMEOUT),
+                new KeyOptions(settings.get(IDEMPOTENCY_RETENTION), MAX_RUN_HEAP_BYTES, HEAP_BYTES / 2),
+                HEAP_BYTES / 8 / MAX_BYTES_PER_HASH);
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.runtime.ThreadEventLoop;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.logserver.wal.FileDisk;
@@ -26,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +36,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A log node whose event loop is blocked receives as many bytes of entries as its heap has. It has no shards. */
 class EntryAdmissionTest {
-    private static final byte[] ENTRY = new byte[4 << 20];
+    private static final byte[] ENTRY =
+            EntryCodec.encode(new EntryHeader(EntryHeader.Kind.PART, 1, 0, 1, null), new byte[4 << 20]);
     private static final long HEAP_ENTRY_COUNT = Runtime.getRuntime().maxMemory() / ENTRY.length;
     private static final String HANDLED_MESSAGE = "has no record of shard";
 
@@ -58,8 +62,8 @@ class EntryAdmissionTest {
                     new PeerProtocol.Replicate(LogKind.ENTRIES, 0, 1, 0, List.of(ENTRY), 0));
             checkBacklog(
                     loop,
-                    ClientProtocol.APPEND,
-                    new ClientProtocol.Append(0, 1, ENTRY, 0, new long[0], null, null, false));
+                    ClientProtocol.STAGE,
+                    new ClientProtocol.Stage(List.of(new ClientProtocol.PartEntry(0, 1, ENTRY))));
 
             assertThat(loopFailures).isEmpty();
             loop.execute(server::stop);
@@ -92,7 +96,10 @@ class EntryAdmissionTest {
     }
 
     private static void checkHandled(CompletableFuture<?> reply) {
-        assertThat(reply).failsWithin(Duration.ofMinutes(1)).withThrowableThat().withMessageContaining(HANDLED_MESSAGE);
+        Object outcome = reply.<Object>handle((result, failure) -> failure == null ? result : failure)
+                .orTimeout(1, TimeUnit.MINUTES)
+                .join();
+        assertThat(outcome).asString().contains(HANDLED_MESSAGE);
     }
 
     /** Like the transport, it turns a handler's exception into a failed reply. */

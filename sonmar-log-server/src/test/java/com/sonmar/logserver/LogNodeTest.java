@@ -9,16 +9,19 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
+import com.sonmar.log.CutPositions;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
-import com.sonmar.log.KeyReservation;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.LogRegister;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
-import com.sonmar.log.RequestRegistration;
 import com.sonmar.log.TableActivity;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeContext;
@@ -26,6 +29,7 @@ import com.sonmar.nodefixture.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -73,8 +77,11 @@ class LogNodeTest {
         appendEntries(200, 50_000);
         appendEntries(1, LogClient.MAX_PAYLOAD_BYTES);
         Futures.getResult(client.writeBarrier(3));
-        RequestRegistration registration = new RequestRegistration(new byte[] {1, 2}, new byte[] {3});
-        Futures.getResult(client.registerRequest("load-17", registration));
+        CommitRequest keyedRequest = CommitRequest.createBuilder(3)
+                .addOutcome("load-17", new byte[] {1, 2})
+                .addRegister(new LogRegister("progress", 1, new byte[] {3}))
+                .buildRequest();
+        assertThat(Futures.getResult(client.commit(keyedRequest))).isInstanceOf(CommitResult.Committed.class);
 
         cluster.stopNode("log-0");
         appendEntries(50, 1000);
@@ -85,28 +92,36 @@ class LogNodeTest {
         cluster.stopNode("log-1");
 
         CutRound round = Futures.getResult(client.runCutRound());
-        assertThat(round.barrierVersions()).containsOnly(3L);
+        assertThat(round.barrierVersion()).isEqualTo(3);
         Map<List<Long>, byte[]> loggedPayloads = readPayloads(round);
         assertThat(loggedPayloads.keySet()).isEqualTo(acknowledgedPayloads.keySet());
         loggedPayloads.forEach((key, payload) -> assertThat(Arrays.mismatch(payload, acknowledgedPayloads.get(key)))
                 .isEqualTo(-1));
-        RequestRegistration repeated = new RequestRegistration(new byte[] {9}, new byte[0]);
-        assertThat(Futures.getResult(client.registerRequest("load-17", repeated)))
-                .usingRecursiveComparison()
-                .isEqualTo(registration);
+        assertThat(Futures.getResult(client.commit(keyedRequest)))
+                .isInstanceOfSatisfying(
+                        CommitResult.Duplicate.class,
+                        duplicate -> assertThat(duplicate.outcomesByKey().get("load-17"))
+                                .containsExactly(1, 2));
+        assertThat(Futures.getResult(client.findOutcomes(List.of("load-17", "load-18"))))
+                .containsOnlyKeys("load-17");
+        assertThat(Futures.getResult(client.readRegister("progress"))
+                        .orElseThrow()
+                        .value())
+                .containsExactly(3);
+        assertThat(client.mayHaveLegacyKeys()).isFalse();
     }
 
     @Test
     void listsTheTablesOfOpenAndSealedEpochs() {
-        Futures.getResult(client.append(AppendRequest.of(0, 5, 0, new byte[1], 1)));
-        Futures.getResult(client.append(AppendRequest.of(0, 6, 0, new byte[1], 1)));
+        Commits.commitPart(client, 0, 5, 1);
+        Commits.commitPart(client, 0, 6, 1);
         for (long tableId = 10; tableId < 30; tableId++) {
-            Futures.getResult(client.append(AppendRequest.of(2, tableId, 0, new byte[500_000], 1)));
+            Commits.commitPart(client, 2, tableId, 500_000);
         }
         NODE_NAMES.forEach(cluster::stopNode);
         startNodes(NODE_NAMES);
-        Futures.getResult(client.append(AppendRequest.of(0, 7, 0, new byte[1], 1)));
-        Futures.getResult(client.trim(0, 1));
+        Commits.commitPart(client, 0, 7, 1);
+        trimFirstPosition();
 
         TableActivity activity = TableActivity.createEmpty(SHARD_COUNT).readNewEntries(client);
 
@@ -127,30 +142,40 @@ class LogNodeTest {
         appendEntries(1, 10);
 
         assertThat(Futures.getResult(poll).entries()).hasSize(1);
-        Futures.getResult(client.trim(0, 1));
-        assertThatThrownBy(() -> Futures.getResult(client.read(request)))
-                .isInstanceOfSatisfying(
-                        SonmarException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD));
+        trimFirstPosition();
+        assertThat(Futures.getResult(client.readTrimPosition(0))).isEqualTo(1);
     }
 
     @Test
-    void delaysOtherWritersOfAReservedKeyUntilItsOwnerAppendsOrTimesOut() {
-        AppendRequest upsert = AppendRequest.of(0, 1, 0, new byte[1], 1).withKeyHashes(new long[] {7});
-        AppendRequest update = upsert.withReservation(new KeyReservation(42, Duration.ofSeconds(1)));
-        assertThat(Futures.getResult(client.append(upsert))).isEqualTo(new AppendResult.Committed(0, 1));
-        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(0))))
-                .isInstanceOf(AppendResult.Refused.class);
+    void readsPartsInTheOrderOfTheirCommitsWithTheBarriersVersion() {
+        CommitRequest first = Commits.stageParts(client, 1, new LogPart(0, 1, 1, new byte[] {1}))
+                .buildRequest();
+        var _ = Commits.stageParts(client, 1, new LogPart(0, 1, 1, new byte[] {2}));
+        CommitRequest third = Commits.stageParts(
+                        client, 1, new LogPart(0, 1, 1, new byte[] {3}), new LogPart(1, 1, 1, new byte[1]))
+                .buildRequest();
+        assertThat(Futures.getResult(client.runCutRound()).positions()).containsOnly(0L);
 
-        CompletableFuture<AppendResult> delayed = client.append(upsert);
-        CompletableFuture<AppendResult> unrelated = client.append(upsert.withKeyHashes(new long[] {8}));
-        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(1))))
-                .isInstanceOf(AppendResult.Committed.class);
-        assertThat(Futures.getResult(unrelated)).isEqualTo(new AppendResult.Committed(1, 1));
-        assertThat(Futures.getResult(delayed)).isEqualTo(new AppendResult.Committed(3, 1));
+        Futures.getResult(client.commit(third));
+        Futures.getResult(client.commit(first.withBarrier(new Barrier(2, 77, new byte[1]))));
 
-        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(0))))
-                .isInstanceOf(AppendResult.Refused.class);
-        assertThat(Futures.getResult(client.append(upsert))).isEqualTo(new AppendResult.Committed(4, 1));
+        List<DataEntry> entries = new ArrayList<>();
+        new TableLogReader(client, 1, 0).readRange(0, 2, Long.MAX_VALUE, result -> entries.addAll(result.entries()));
+        assertThat(entries)
+                .extracting(entry -> entry.payload()[0] + " in version " + entry.catalogVersion())
+                .containsExactly("3 in version 1", "1 in version 2");
+        assertThat(Futures.getResult(client.writeBarrier(2)).commitId()).isEqualTo(77);
+        assertThat(Futures.getResult(client.findCut(List.of(1L, 0L, 0L, 0L))))
+                .isEqualTo(new CutPositions(List.of(1L, 1L, 0L, 0L), 0));
+    }
+
+    /** Returns once the shard's leader has learned of the trim. */
+    private void trimFirstPosition() {
+        Futures.getResult(client.trim(List.of(1L, 0L, 0L, 0L)));
+        ReadRequest request = new ReadRequest(0, 0, null, 1 << 20, Duration.ZERO);
+        await().untilAsserted(() -> assertThatThrownBy(() -> Futures.getResult(client.read(request)))
+                .isInstanceOfSatisfying(
+                        SonmarException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD)));
     }
 
     private void startNodes(List<String> names) {
@@ -161,19 +186,20 @@ class LogNodeTest {
                 .until(() -> nodes.values().stream().allMatch(LogNode::isReady));
     }
 
+    /** Commits {@code count} parts together. */
     private void appendEntries(int count, int payloadBytes) {
-        Map<AppendRequest, CompletableFuture<AppendResult>> calls = new HashMap<>();
+        LogPart[] parts = new LogPart[count];
         for (int index = 0; index < count; index++) {
-            byte[] payload = new byte[payloadBytes];
-            random.nextBytes(payload);
-            AppendRequest request = AppendRequest.of(index % SHARD_COUNT, 1, 3, payload, 1);
-            calls.put(request, client.append(request));
+            parts[index] = new LogPart(index % SHARD_COUNT, 1, 1, new byte[payloadBytes]);
+            random.nextBytes(parts[index].payload());
         }
-        calls.forEach((request, call) -> assertThat(Futures.getResult(call))
-                .isInstanceOfSatisfying(
-                        AppendResult.Committed.class,
-                        committed -> acknowledgedPayloads.put(
-                                List.of((long) request.shard(), committed.position()), request.payload())));
+        CommitResult result = Futures.getResult(
+                client.commit(Commits.stageParts(client, 3, parts).buildRequest()));
+        List<Long> positions = new ArrayList<>(((CommitResult.Committed) result).positions());
+        for (LogPart part : List.of(parts).reversed()) {
+            positions.set(part.shard(), positions.get(part.shard()) - 1);
+            acknowledgedPayloads.put(List.of((long) part.shard(), positions.get(part.shard())), part.payload());
+        }
     }
 
     private Map<List<Long>, byte[]> readPayloads(CutRound round) {

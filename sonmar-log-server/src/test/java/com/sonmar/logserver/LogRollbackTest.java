@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.common.concurrent.Futures;
-import com.sonmar.log.AppendRequest;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.Role;
@@ -60,7 +59,7 @@ class LogRollbackTest {
             copyDirectory(directory.resolve(name), directory.resolve("old-" + name));
         }
         waitUntilReady(startNodes());
-        Futures.getResult(client.append(AppendRequest.of(0, 1, 0, new byte[1], 1)));
+        Commits.commitPart(client, 0, 1, 1);
         context.metadata().raiseMinPositions(List.of(1L));
         NODE_NAMES.forEach(cluster::stopNode);
         for (String name : NODE_NAMES) {
@@ -84,7 +83,7 @@ class LogRollbackTest {
         ShardRecord old = ShardRecord.decode(readRecord().data());
         NODE_NAMES.forEach(cluster::stopNode);
         waitUntilReady(startNodes());
-        Futures.getResult(client.append(AppendRequest.of(0, 1, 0, new byte[1], 1)));
+        Commits.commitPart(client, 0, 1, 1);
         NODE_NAMES.forEach(cluster::stopNode);
         await().atMost(TIMEOUT).until(() -> {
             int version = readRecord().version();

@@ -8,4 +8,9 @@ package com.sonmar.log;
  */
 public record Barrier(long version, long commitId, byte[] payload) {
     public static final long NO_COMMIT_ID = 0;
+
+    /** Returns a barrier that commits no pending change and has no payload. */
+    public static Barrier createEmpty(long version) {
+        return new Barrier(version, NO_COMMIT_ID, new byte[0]);
+    }
 }

@@ -20,6 +20,11 @@ public interface LogClient extends LogReader {
     /** Stores a part on two replicas, where no reader sees it. After a failure, which is a {@code SonmarException}, it can be staged again. */
     CompletableFuture<StagedPart> stagePart(LogPart part);
 
+    /** Is like {@link #stagePart} for each part, but the parts for one node share a call. */
+    default List<CompletableFuture<StagedPart>> stageParts(List<LogPart> parts) {
+        return parts.stream().map(this::stagePart).toList();
+    }
+
     /**
      * Commits a request at most once. The future never fails: the result tells the outcomes apart. Concurrent requests may commit
      * in any order.

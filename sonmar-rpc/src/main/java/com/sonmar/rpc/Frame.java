@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 record Frame(Kind kind, long callId, int logHash, String methodName, byte[] payload) {
     static final int HEADER_BYTES = 24;
     static final int MAX_PAYLOAD_BYTES = 64 << 20;
-    static final byte PROTOCOL_VERSION = 3;
+    static final byte PROTOCOL_VERSION = 4;
     static final byte[] NO_PAYLOAD = {};
     static final int NO_LOG = 0;
 

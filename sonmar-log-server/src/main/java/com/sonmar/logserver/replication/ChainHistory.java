@@ -7,19 +7,19 @@ import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.KeyedRecordTable;
 import com.sonmar.logserver.storage.WriteHistory;
 import com.sonmar.logserver.storage.WriteRecord;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The write histories of a shard's whole chain, each up to its sealed end. It needs all sealed entries stored. */
-record ChainHistory(EntryStore store, ShardRecord record) {
-    @Nullable
-    WriteRecord findRecord(WriteId id) {
+public record ChainHistory(EntryStore store, ShardRecord record) {
+    public @Nullable WriteRecord findRecord(WriteId id) {
         WriteRecord found = getOpenHistory().findRecord(id, Long.MAX_VALUE);
         Iterator<SealedEpoch> newestFirst = record.sealedEpochs().reversed().iterator();
         while (found == null && newestFirst.hasNext()) {
@@ -29,22 +29,22 @@ record ChainHistory(EntryStore store, ShardRecord record) {
         return found;
     }
 
-    /** Attempts name their epoch, so only the open one can get a delayed attempt. */
-    boolean isAbandoned(WriteId id) {
-        return id instanceof WriteId.Sequenced sequenced && getOpenHistory().isAbandoned(sequenced);
-    }
-
-    /** Returns the records of producers and streams before {@code endPosition}, by position. */
-    List<WriteRecord> listSequenceRecords(long endPosition) {
-        return sortDistinctRecords(
-                mapEpochs(endPosition, WriteHistory::streamSequenceRecords).flatMap(records -> records));
+    /** Returns the records of streams. A checkpoint repeats those of earlier epochs. */
+    public List<WriteRecord> listSequenceRecords() {
+        Map<Long, WriteRecord> recordsByPosition = new TreeMap<>();
+        mapEpochs(Long.MAX_VALUE, WriteHistory::streamSequenceRecords)
+                .flatMap(records -> records)
+                .forEach(stored -> recordsByPosition.putIfAbsent(stored.position(), stored));
+        return List.copyOf(recordsByPosition.values());
     }
 
     /** Returns the records of the keys in memory before {@code endPosition}, by position. */
     List<WriteRecord> listKeyedRecords(long endPosition) {
-        return sortDistinctRecords(mapEpochs(
+        return mapEpochs(
                         endPosition, (history, end) -> history.getKeyedRecords().streamRecords(end))
-                .flatMap(records -> records));
+                .flatMap(records -> records)
+                .sorted(Comparator.comparingLong(WriteRecord::position))
+                .toList();
     }
 
     /** Streams the positions of the keys in memory before {@code endPosition}, in any order and some repeatedly. */
@@ -62,19 +62,8 @@ record ChainHistory(EntryStore store, ShardRecord record) {
                 Stream.of(function.apply(getOpenHistory(), endPosition)));
     }
 
-    /** A checkpoint repeats the records of earlier epochs. */
-    private static List<WriteRecord> sortDistinctRecords(Stream<WriteRecord> records) {
-        List<WriteRecord> distinctRecords = new ArrayList<>();
-        records.sorted(Comparator.comparingLong(WriteRecord::position)).forEachOrdered(next -> {
-            if (distinctRecords.isEmpty() || distinctRecords.getLast().position() != next.position()) {
-                distinctRecords.add(next);
-            }
-        });
-        return distinctRecords;
-    }
-
     /** Returns the highest barrier version before {@code endPosition}, a position in the open epoch. */
-    long getBarrierVersion(long endPosition) {
+    public long getBarrierVersion(long endPosition) {
         long version = getOpenHistory().getBarrierVersion(endPosition);
         Iterator<SealedEpoch> newestFirst = record.sealedEpochs().reversed().iterator();
         while (version == 0 && newestFirst.hasNext()) {

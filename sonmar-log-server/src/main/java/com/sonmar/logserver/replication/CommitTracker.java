@@ -3,42 +3,30 @@ package com.sonmar.logserver.replication;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.runtime.EventLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** A leader's committed end, and the requests that wait for it to advance. */
-final class CommitTracker {
+/** A committed end, and the requests that wait for it to advance. */
+public final class CommitTracker {
     private final EventLoop loop;
     private final NavigableMap<Long, List<CompletableFuture<Void>>> waitersByEnd = new TreeMap<>();
-    private final Deque<Integer> uncommittedSizes = new ArrayDeque<>();
-    private long uncommittedBytes;
+
     private long committedEnd;
 
-    CommitTracker(EventLoop loop, long startPosition) {
+    public CommitTracker(EventLoop loop, long startPosition) {
         this.loop = loop;
         committedEnd = startPosition;
     }
 
-    long getCommittedEnd() {
+    public long getCommittedEnd() {
         return committedEnd;
     }
 
-    long getUncommittedBytes() {
-        return uncommittedBytes;
-    }
-
-    void addEntry(int byteCount) {
-        uncommittedSizes.add(byteCount);
-        uncommittedBytes += byteCount;
-    }
-
     /** Returns a future that completes, on the loop, once the committed end is at least {@code endPosition}. */
-    CompletableFuture<Void> awaitCommit(long endPosition) {
+    public CompletableFuture<Void> awaitCommit(long endPosition) {
         if (endPosition <= committedEnd) {
             return CompletableFuture.completedFuture(null);
         }
@@ -48,7 +36,7 @@ final class CommitTracker {
     }
 
     /** Like {@link #awaitCommit(long)}, but the future also completes after {@code maxWait}. */
-    CompletableFuture<Void> awaitCommit(long endPosition, Duration maxWait) {
+    public CompletableFuture<Void> awaitCommit(long endPosition, Duration maxWait) {
         CompletableFuture<Void> waiter = awaitCommit(endPosition);
         if (!waiter.isDone()) {
             EventLoop.Timer timer = loop.schedule(maxWait, () -> {
@@ -63,16 +51,14 @@ final class CommitTracker {
         return waiter;
     }
 
-    void advanceTo(long endPosition) {
-        for (; committedEnd < endPosition; committedEnd++) {
-            uncommittedBytes -= uncommittedSizes.removeFirst();
-        }
+    public void advanceTo(long endPosition) {
+        committedEnd = Math.max(committedEnd, endPosition);
         while (!waitersByEnd.isEmpty() && waitersByEnd.firstKey() <= committedEnd) {
             waitersByEnd.pollFirstEntry().getValue().forEach(waiter -> waiter.complete(null));
         }
     }
 
-    void failWaiters(SonmarException failure) {
+    public void failWaiters(SonmarException failure) {
         while (!waitersByEnd.isEmpty()) {
             waitersByEnd.pollFirstEntry().getValue().forEach(waiter -> waiter.completeExceptionally(failure));
         }

@@ -7,7 +7,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.protocol.WriteId;
 import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.logserver.storage.KeyBlock;
-import com.sonmar.logserver.storage.KeyRunIndex.IndexedRun;
+import com.sonmar.logserver.storage.KeyRunIndex;
 import com.sonmar.logserver.storage.WriteRecord;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.LogKind;
@@ -17,41 +17,33 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Searches the key runs that one version of a shard's record lists. It needs all their blocks stored. */
-record KeyRunReader(ReplicationContext context, ShardRecord record) {
-    /** Returns the runs that match {@code filter}, oldest first. */
-    List<KeyRun> listRuns(Predicate<IndexedRun> filter) {
-        List<KeyRun> runs = new ArrayList<>();
-        for (KeyManifest.BlockRange range : record.keys().ranges()) {
-            for (IndexedRun run : context.store()
-                    .getEpoch(record.shard(), range.epoch())
-                    .keyRuns()
-                    .getRuns(range.endIndex())) {
-                if (filter.test(run)) {
-                    runs.add(run.getRun());
-                }
-            }
-        }
-        return runs;
+public record KeyRunReader(ReplicationContext context, ShardRecord record) {
+    /** Returns the runs that reach beyond {@code minPosition}, oldest first. */
+    public List<KeyRun> listRuns(long minPosition) {
+        return record.keys().ranges().stream()
+                .flatMap(range -> getIndex(range).streamRuns(range.endIndex()))
+                .filter(run -> run.endPosition() > minPosition)
+                .toList();
     }
 
-    /**
-     * Returns the runs that may hold {@code id} at or after {@code minPosition}, the likeliest first. A new request
-     * rarely has any: fingerprints rule out its registration, and {@code minPosition} its parts.
-     */
-    List<KeyRun> listCandidateRuns(WriteId.Keyed id, boolean isRegistration, long minPosition) {
-        if (minPosition >= record.keys().endPosition()) {
-            return List.of();
+    /** Returns the runs that may have a fingerprint of {@code id} at or after {@code minPosition}. A new key rarely has any. */
+    public List<KeyRun> listCandidateRuns(WriteId.Keyed id, long minPosition) {
+        List<KeyRun> runs = new ArrayList<>();
+        for (KeyManifest.BlockRange range : record.keys().ranges()) {
+            getIndex(range).collectCandidateRuns(id, range.endIndex(), runs);
         }
-        List<KeyRun> runs = listRuns(
-                run -> run.getRun().endPosition() > minPosition && (!isRegistration || run.mayHaveRegistration(id)));
-        return isRegistration ? runs.reversed() : runs;
+        runs.removeIf(run -> run.endPosition() <= minPosition);
+        return runs.reversed();
+    }
+
+    private KeyRunIndex getIndex(KeyManifest.BlockRange range) {
+        return context.store().getEpoch(record.shard(), range.epoch()).keyRuns();
     }
 
     /** Reads one block of each run, until one has {@code id} at or after {@code minPosition}. It completes on the loop. */
-    CompletableFuture<Optional<WriteRecord>> searchRuns(List<KeyRun> runs, WriteId.Keyed id, long minPosition) {
+    public CompletableFuture<Optional<WriteRecord>> searchRuns(List<KeyRun> runs, WriteId.Keyed id, long minPosition) {
         CompletableFuture<Optional<WriteRecord>> result = new CompletableFuture<>();
         searchNextRun(runs.iterator(), id, minPosition, result);
         return result;

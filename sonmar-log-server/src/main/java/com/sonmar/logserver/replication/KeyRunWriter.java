@@ -139,7 +139,7 @@ final class KeyRunWriter {
                 || clockNanos - manifest.clockNanos() < Math.min(retentionNanos, MAX_CLOCK_INTERVAL.toNanos())) {
             return;
         }
-        for (KeyRun run : new KeyRunReader(context, record).listRuns(_ -> true)) {
+        for (KeyRun run : leader.getKeyRuns().listRuns(0)) {
             if (clockNanos - run.clockNanos() < retentionNanos) {
                 break;
             }

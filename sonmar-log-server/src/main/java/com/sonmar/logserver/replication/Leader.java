@@ -1,49 +1,34 @@
 package com.sonmar.logserver.replication;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.RefusalReason;
-import com.sonmar.log.protocol.ClientProtocol;
-import com.sonmar.log.protocol.EntryCodec;
-import com.sonmar.log.protocol.EntryHeader;
-import com.sonmar.log.protocol.Epoch;
-import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
-import com.sonmar.log.protocol.WriteId;
-import com.sonmar.logserver.storage.CheckpointCodec;
-import com.sonmar.logserver.storage.WriteRecord;
 import com.sonmar.logserver.wal.LogKind;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Orders the entries of one epoch: answers a duplicate with its original, and refuses or appends any other entry. */
-final class Leader {
+/** Replicates the entries of one epoch, and manages its idempotency keys. A {@link LeaderRole} decides what it appends. */
+public final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
-    private static final byte[] NO_REGISTRATION = new byte[0];
-
-    private record Refusal(RefusalReason reason, String message) {}
 
     private final ReplicationContext context;
     private final QuorumWriter writer;
-    private final CommitTracker commits;
-    private final ConflictWindow conflicts;
-    private final KeyQueue keyQueue;
-    private final TableEnds tableEnds;
+    private final KeyRunWriter keyRunWriter;
     private ShardRecord record;
+    private long uncommittedBytes;
     private boolean hasSealedHistory;
+    private boolean isProposing;
     private boolean isStopped;
 
     Leader(ReplicationContext context, ShardRecord record) {
         this.context = context;
         this.record = record;
-        Epoch epoch = record.epoch();
         writer = new QuorumWriter(context, record, LogKind.ENTRIES);
-        commits = writer.getCommits();
-        conflicts = new ConflictWindow(epoch.startPosition(), context.options().maxConflictHashCount());
-        keyQueue = new KeyQueue(context.loop());
-        tableEnds = new TableEnds(epoch.startPosition());
+        keyRunWriter = new KeyRunWriter(context, this);
     }
 
     /** Takes a newer, unclaimed record of the same epoch. */
@@ -51,24 +36,28 @@ final class Leader {
         record = newRecord;
     }
 
-    ShardRecord getRecord() {
+    public ShardRecord getRecord() {
         return record;
     }
 
-    CommitTracker getCommits() {
-        return commits;
+    public CommitTracker getCommits() {
+        return writer.getCommits();
     }
 
-    ChainHistory getHistory() {
+    public ChainHistory getHistory() {
         return new ChainHistory(context.store(), record);
     }
 
-    long getAppendedEnd() {
+    public KeyRunReader getKeyRuns() {
+        return new KeyRunReader(context, record);
+    }
+
+    public long getAppendedEnd() {
         return writer.getAppendedEnd();
     }
 
-    /** Returns whether the leader knows all earlier writes and barriers, without which it serves no request. */
-    boolean isServing() {
+    /** Returns whether the leader is unfenced and has all sealed entries and key blocks, without which it serves no request. */
+    public boolean isServing() {
         hasSealedHistory = hasSealedHistory || context.store().countMissingEntries(record) == 0;
         return hasSealedHistory && !isStopped;
     }
@@ -76,139 +65,29 @@ final class Leader {
     void stop() {
         isStopped = true;
         writer.stop();
+        keyRunWriter.stop();
     }
 
-    ClientProtocol.LeaderConfirmation confirmCut(ClientProtocol.CutRequest request) {
-        long committedEnd = commits.getCommittedEnd();
-        return new ClientProtocol.LeaderConfirmation(
-                record.shard(),
-                record.epoch().number(),
-                committedEnd,
-                getHistory().getBarrierVersion(committedEnd),
-                tableEnds.findChangedSlots(request.previousPositions().get(record.shard())));
-    }
-
-    CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
-        EntryCodec.verifyChecksum(request.entry());
-        EntryHeader header = EntryCodec.decodeHeader(request.entry());
-        return keyQueue.runInOrder(header.tableId(), request, () -> appendNow(request, header, request.minPosition()));
-    }
-
-    /** No earlier attempt of {@code request} is before {@code searchedEnd}. */
-    private CompletableFuture<ClientProtocol.AppendReply> appendNow(
-            ClientProtocol.Append request, EntryHeader header, long searchedEnd) {
-        if (isStopped) {
-            throw SqlState.CANNOT_CONNECT_NOW.toException(
-                    "epoch %d of shard %d was sealed while the append waited for a reserved key or a key block",
-                    record.epoch().number(), record.shard());
-        }
-        ChainHistory history = getHistory();
-        WriteId id = header.writeId();
-        WriteRecord original = id == null ? null : history.findRecord(id);
-        if (original != null && original.position() >= request.minPosition()) {
-            return replyToDuplicate(original);
-        }
-        boolean isRegistration = header.kind() == EntryHeader.Kind.REGISTRATION;
-        if (id instanceof WriteId.Keyed keyedId) {
-            KeyRunReader reader = new KeyRunReader(context, record);
-            List<KeyRun> runs = reader.listCandidateRuns(keyedId, isRegistration, searchedEnd);
-            if (!runs.isEmpty()) {
-                // During the search, another attempt may be appended and even move to a newer run.
-                long manifestEnd = record.keys().endPosition();
-                return reader.searchRuns(runs, keyedId, request.minPosition())
-                        .thenCompose(found -> found.map(this::replyToDuplicate)
-                                .orElseGet(() -> appendNow(request, header, manifestEnd)));
-            }
-        }
-        if (header.isLookup()) {
-            return CompletableFuture.completedFuture(new ClientProtocol.Appended(-1, 0, NO_REGISTRATION));
-        }
-        if (id != null && history.isAbandoned(id)) {
-            throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException("the producer has abandoned %s", id);
-        }
-        long position = getAppendedEnd();
-        if (header.kind() == EntryHeader.Kind.BARRIER
-                && header.catalogVersion() <= history.getBarrierVersion(position)) {
-            return replyAfterCommit(position - 1, 0, NO_REGISTRATION);
-        }
-        Refusal refusal = findRefusal(request, header, history);
-        if (refusal != null) {
-            if (refusal.reason() == RefusalReason.CONFLICT && request.reservation() != null) {
-                keyQueue.reserveKeys(header.tableId(), request.keyHashes(), request.reservation());
-            }
-            // The caller retries on a fresh cut, which has to include the entry that it conflicts with.
-            long awaitedEnd = refusal.reason() == RefusalReason.CONFLICT ? position : 0;
-            if (request.hasEarlierEpochAttempt() && hasWritableQuorum(_ -> true)) {
-                awaitedEnd = Math.max(awaitedEnd, ensureFirstEntry());
-            }
-            return commits.awaitCommit(awaitedEnd).thenApply(_ -> createRefusal(refusal));
-        }
-        if (commits.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
-                || context.wal().isQueueFull()) {
-            throw SqlState.CANNOT_CONNECT_NOW.toException("the append queue of shard %d is full", record.shard());
-        }
+    /**
+     * Returns why clients may not append {@code byteCount} bytes now, with SQLSTATE 53100, or 57P03 if they should retry. The log's own
+     * entries are exempt, so that a full disk can be trimmed.
+     */
+    public @Nullable SonmarException findCapacityFailure(int byteCount) {
         DiskBudget budget = context.peers().getDiskBudget();
-        int entryBytes = request.entry().length;
-        if (header.kind() != EntryHeader.Kind.BARRIER
-                && !hasWritableQuorum(replica -> budget.fitsInRemainingShare(replica, entryBytes))) {
-            throw SqlState.CANNOT_CONNECT_NOW.toException("the disks of shard %d are nearly full", record.shard());
+        if (!hasWritableQuorum(replica -> budget.fitsInShare(replica, byteCount))) {
+            return SqlState.DISK_FULL.toException("log shard %d: the log's disks are full or failing", record.shard());
         }
-        conflicts.addChange(position, header.tableId(), request.keyHashes());
-        tableEnds.addEntry(position, header.tableId());
-        budget.startAppend(entryBytes);
-        writer.appendEntry(request.entry());
-        return replyAfterCommit(
-                        position,
-                        header.rowCount(),
-                        isRegistration ? EntryCodec.copyPayload(request.entry()) : NO_REGISTRATION)
-                .whenComplete((_, _) -> budget.completeAppend(entryBytes));
-    }
-
-    /** Returns the end of the epoch's first entry, which is an empty checkpoint if there was none. */
-    private long ensureFirstEntry() {
-        long startPosition = record.epoch().startPosition();
-        if (getAppendedEnd() == startPosition) {
-            appendCheckpoint(CheckpointCodec.encodePayloads(List.of(), 0).getFirst());
+        if (uncommittedBytes >= MAX_UNCOMMITTED_BYTES || context.wal().isQueueFull()) {
+            return SqlState.CANNOT_CONNECT_NOW.toException("the append queue of shard %d is full", record.shard());
         }
-        return startPosition + 1;
-    }
-
-    private @Nullable Refusal findRefusal(ClientProtocol.Append request, EntryHeader header, ChainHistory history) {
-        if (header.kind() == EntryHeader.Kind.BARRIER) {
-            return null;
-        }
-        long barrierVersion = history.getBarrierVersion(getAppendedEnd());
-        if (header.kind() == EntryHeader.Kind.DATA && header.catalogVersion() < barrierVersion) {
-            return new Refusal(
-                    RefusalReason.STALE_CATALOG,
-                    "catalog version " + header.catalogVersion() + " is below barrier version " + barrierVersion);
-        }
-        if (request.minPosition() > getAppendedEnd()) {
-            // A retry would not find the entry.
-            return new Refusal(
-                    RefusalReason.UNAVAILABLE,
-                    "the idempotency key was registered at position " + request.minPosition()
-                            + ", which a restore has lost");
-        }
-        Long sincePosition = request.unchangedSincePosition();
-        if (sincePosition != null && conflicts.hasConflict(header.tableId(), request.keyHashes(), sincePosition)) {
-            return new Refusal(RefusalReason.CONFLICT, "a key may have changed since position " + sincePosition);
-        }
-        DiskBudget budget = context.peers().getDiskBudget();
-        if (!hasWritableQuorum(replica -> budget.fitsInShare(replica, request.entry().length))) {
-            return new Refusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
-        }
-        if (header.writeId() instanceof WriteId.Keyed && getIdempotencyUsage() >= 1) {
-            return new Refusal(
-                    RefusalReason.UNAVAILABLE,
-                    "idempotency keys and untrimmed entries fill their limit of "
-                            + context.options().keys().maxHeapBytes() + " bytes of heap");
+        if (!hasWritableQuorum(replica -> budget.fitsInRemainingShare(replica, byteCount))) {
+            return SqlState.CANNOT_CONNECT_NOW.toException("the disks of shard %d are nearly full", record.shard());
         }
         return null;
     }
 
     /** Two followers commit without this node's disk, until one of them takes over. */
-    private boolean hasWritableQuorum(Predicate<Replica> hasSpace) {
+    public boolean hasWritableQuorum(Predicate<Replica> hasSpace) {
         int writableCount = context.wal().isWritable() && hasSpace.test(context.self()) ? 1 : 0;
         for (Replica follower : record.epoch().getFollowers()) {
             if (context.peers().mayBeWritable(follower) && hasSpace.test(follower)) {
@@ -218,39 +97,51 @@ final class Leader {
         return writableCount >= 2;
     }
 
-    double getIdempotencyUsage() {
-        return (double) context.store().getHeapBytes(record.shard())
-                / context.options().keys().maxHeapBytes();
+    /** Returns a future that completes when two replicas have fsynced the entry, or fails with SQLSTATE 40003 at a seal. */
+    public CompletableFuture<Void> appendEntry(byte[] entry) {
+        checkState(!isStopped, "the leader of shard %s is fenced", record.shard());
+        int byteCount = entry.length;
+        DiskBudget budget = context.peers().getDiskBudget();
+        budget.startAppend(byteCount);
+        uncommittedBytes += byteCount;
+        writer.appendEntry(entry);
+        return getCommits().awaitCommit(getAppendedEnd()).whenComplete((_, _) -> {
+            budget.completeAppend(byteCount);
+            uncommittedBytes -= byteCount;
+        });
     }
 
-    private CompletableFuture<ClientProtocol.AppendReply> replyToDuplicate(WriteRecord original) {
-        return replyAfterCommit(original.position(), original.rowCount(), original.registration());
+    /** Returns whether key runs hold all keys before {@code position}. If not, it starts one, whose space each key has reserved. */
+    public boolean moveKeysToRuns(long position) {
+        boolean isComplete =
+                getHistory().streamKeyedPositions(position).findAny().isEmpty();
+        if (!isComplete) {
+            keyRunWriter.startRun();
+        }
+        return isComplete;
     }
 
-    private ClientProtocol.AppendRefused createRefusal(Refusal refusal) {
-        return new ClientProtocol.AppendRefused(
-                refusal.reason(),
-                "log shard " + record.shard() + ": " + refusal.message(),
-                commits.getCommittedEnd() > record.epoch().startPosition());
+    /** Takes a step towards the trim position {@code position}. The caller repeats it until the record shows that position. */
+    public void advanceTrim(long position) {
+        if (position > record.trimPosition() && moveKeysToRuns(position)) {
+            proposeRecord(record.withTrimPosition(position));
+        }
     }
 
-    private CompletableFuture<ClientProtocol.AppendReply> replyAfterCommit(
-            long position, long rowCount, byte[] registration) {
-        return commits.awaitCommit(position + 1)
-                .thenApply(_ -> new ClientProtocol.Appended(position, rowCount, registration));
-    }
-
-    void appendCheckpoint(byte[] payload) {
-        long barrierVersion = getHistory().getBarrierVersion(getAppendedEnd());
-        EntryHeader header = new EntryHeader(EntryHeader.Kind.CHECKPOINT, 0, barrierVersion, 0, null);
-        writer.appendEntry(EntryCodec.encode(header, payload));
+    /** Does nothing during an earlier call's compare-and-set. The leader's record has no claim, so that fails once a seal has begun. */
+    public void proposeRecord(ShardRecord nextRecord) {
+        if (!isProposing) {
+            isProposing = true;
+            context.directory().propose(nextRecord, () -> isProposing = false);
+        }
     }
 
     void runTick() {
         writer.runTick();
+        keyRunWriter.runTick();
     }
 
     boolean hasLostEntry() {
-        return writer.hasLostEntry();
+        return writer.hasLostEntry() || keyRunWriter.hasLostBlock();
     }
 }

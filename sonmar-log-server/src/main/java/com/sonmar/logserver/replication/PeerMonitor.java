@@ -155,7 +155,7 @@ public final class PeerMonitor {
         return diskBudget;
     }
 
-    List<Replica> getLiveReplicas() {
+    public List<Replica> getLiveReplicas() {
         return view.stream().map(Placement.Node::replica).toList();
     }
 

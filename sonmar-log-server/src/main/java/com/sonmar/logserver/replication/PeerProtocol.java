@@ -6,6 +6,7 @@ import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.metadata.VersionedBytes;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,22 @@ public final class PeerProtocol {
     public static final RpcMethod<ReplaceRecord, Boolean> REPLACE_RECORD =
             new RpcMethod<>("log.replace-record", ReplaceRecord.class, Boolean.class);
 
+    public static final RpcMethod<Follow, FollowReply> FOLLOW =
+            new RpcMethod<>("log.follow", Follow.class, FollowReply.class);
+
+    /** Commits a data shard's floor, below which no later record lists a part. */
+    public static final RpcMethod<RaiseFloor, Boolean> RAISE_FLOOR =
+            new RpcMethod<>("log.raise-floor", RaiseFloor.class, Boolean.class);
+
     private PeerProtocol() {}
+
+    /** Reads committed records of the commit shard, and waits up to {@code maxWait} if there are none at {@code fromIndex} yet. */
+    public record Follow(long fromIndex, Duration maxWait) {}
+
+    /** @param isCurrent the sender knows no later committed record than {@code entries} */
+    public record FollowReply(long epoch, List<byte[]> entries, boolean isCurrent) {}
+
+    public record RaiseFloor(int shard, long index, boolean isForwarded) {}
 
     public record ReadRecord(int shard) {}
 
@@ -83,7 +99,7 @@ public final class PeerProtocol {
      *
      * @param acceptedEnd an original incarnation has not acknowledged and never will acknowledge anything beyond it,
      *     unless {@code hasLostEntries}
-     * @param missingEntryCount the key blocks and the entries of earlier epochs that it lacks
+     * @param missingEntryCount the key blocks and the entries of earlier epochs that it lacks, and 1 if it lacks commit records
      * @param hasLostEntries it is an original follower, and its entry at {@code acceptedEnd} has turned out corrupt
      * @param leaderDurableEnd the highest end that the leader has reported to this follower as fsynced on its own disk
      * @param committedEnd the final committed end, if this is the original leader

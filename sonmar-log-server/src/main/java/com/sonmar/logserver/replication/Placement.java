@@ -41,12 +41,15 @@ final class Placement {
         int replicaCount = Math.min(REPLICA_COUNT, nodes.size());
         int remainingCount = Math.max(
                 1, (int) nodes.stream().filter(node -> !node.isDraining()).count());
-        int maxLeaderCount = Math.ceilDiv(shardCount, remainingCount);
-        int maxFollowerCount = Math.ceilDiv(shardCount * (replicaCount - 1), remainingCount);
+
         Map<Node, Integer> leaderCounts = new HashMap<>();
         Map<Node, Integer> followerCounts = new HashMap<>();
         List<List<Replica>> assignment = new ArrayList<>();
         for (int shard = 0; shard < shardCount; shard++) {
+            // The last shard is the commit shard, which must not unbalance the others.
+            int balancedCount = Math.max(shardCount - 1, shard + 1);
+            int maxLeaderCount = Math.ceilDiv(balancedCount, remainingCount);
+            int maxFollowerCount = Math.ceilDiv(balancedCount * (replicaCount - 1), remainingCount);
             List<Node> remainingNodes = rankNodes(nodes, shard);
             List<Replica> replicas = new ArrayList<>();
             Set<String> zones = new HashSet<>();

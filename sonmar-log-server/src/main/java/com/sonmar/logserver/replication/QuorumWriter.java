@@ -47,7 +47,7 @@ final class QuorumWriter {
 
     void appendEntry(byte[] entry) {
         log.appendEntry(entry);
-        commits.addEntry(entry.length);
+
         context.meters().counter("sonmar.log.appended.bytes").increment(entry.length);
         if (!isFlushScheduled) {
             isFlushScheduled = true;

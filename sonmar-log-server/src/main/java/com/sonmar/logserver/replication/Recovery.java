@@ -3,6 +3,8 @@ package com.sonmar.logserver.replication;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Seals an epoch under this node's claim, by polling the nodes with fence requests.
@@ -27,10 +27,11 @@ import org.slf4j.LoggerFactory;
  * Each step is evaluated on the latest replies, so recovery starts over if the only holder of the end is lost.
  */
 final class Recovery {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ReplicationContext context;
+    private final ShardService<?> service;
     private final ShardRecord record;
     private final Map<String, PeerProtocol.FenceReply> replies = new TreeMap<>();
     private final Set<String> pendingNodes = new HashSet<>();
@@ -39,9 +40,9 @@ final class Recovery {
     private long targetEnd;
     private boolean isProposing;
     private boolean isStopped;
-    private boolean hasReportedLoss;
 
-    Recovery(ReplicationContext context, ShardRecord claimedRecord) {
+    Recovery(ReplicationContext context, ShardService<?> service, ShardRecord claimedRecord) {
+        this.service = service;
         this.context = context;
         record = claimedRecord;
         startNanos = context.loop().getNanos();
@@ -118,22 +119,13 @@ final class Recovery {
         if (!SealQuorum.isSatisfied(record.epoch(), responders, corruptReplicas)) {
             return;
         }
-        targetEnd = replies.values().stream()
+        PeerProtocol.FenceReply longestCopy = replies.values().stream()
                 .filter(reply -> record.epoch().hasNode(reply.replica().name()))
-                .mapToLong(PeerProtocol.FenceReply::acceptedEnd)
-                .max()
+                .max(Comparator.comparingLong(PeerProtocol.FenceReply::acceptedEnd))
                 .orElseThrow();
-        long minPosition = context.minPositions().get(record.shard());
-        if (targetEnd < minPosition) {
-            if (!hasReportedLoss) {
-                LOGGER.error(
-                        "shard {} stays closed: its replicas end at position {}, but the archive covers it up to {}."
-                                + " Start the log nodes with their current disks, or run `sonmar restore`",
-                        record.shard(),
-                        targetEnd,
-                        minPosition);
-            }
-            hasReportedLoss = true;
+        targetEnd = longestCopy.acceptedEnd();
+        if (Collections.disjoint(responders, record.epoch().replicas())
+                && !service.mayEndAt(record, targetEnd, longestCopy.replica())) {
             return;
         }
         if (!contactedNodes.containsAll(participantNames)

@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 /**
  * What all shards on one node share. All but {@code backgroundExecutor} is confined to {@code loop}.
  *
- * @param minPositions an end that each shard had committed before this node started
+ * @param minPositions an end that each data shard had committed before this node started
  */
 public record ReplicationContext(
         Replica self,

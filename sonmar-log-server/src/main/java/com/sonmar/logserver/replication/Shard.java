@@ -1,11 +1,9 @@
 package com.sonmar.logserver.replication;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
@@ -29,16 +27,16 @@ import org.slf4j.LoggerFactory;
  *   <li>Any other incarnation, such as a restarted replica, only answers fences and serves the copies that it has.
  * </ul>
  */
-public final class Shard {
+public final class Shard<R extends LeaderRole> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
 
     private final ReplicationContext context;
+    private final ShardService<R> service;
     private ShardRecord record;
     private ResealPolicy policy;
     private Backfill backfill;
     private @Nullable Leader leader;
-    private @Nullable KeyRunWriter keyRunWriter;
-    private @Nullable Trimmer trimmer;
+    private @Nullable R role;
     private @Nullable Recovery recovery;
     private boolean isProposing;
 
@@ -48,8 +46,9 @@ public final class Shard {
     /** The highest end of the open epoch that its leader has reported as fsynced on its own disk. */
     private long leaderDurableEnd;
 
-    public Shard(ReplicationContext context, ShardRecord record) {
+    public Shard(ReplicationContext context, ShardService<R> service, ShardRecord record) {
         this.context = context;
+        this.service = service;
         this.record = record;
         policy = new ResealPolicy(context);
         backfill = new Backfill(context, record);
@@ -87,7 +86,7 @@ public final class Shard {
         if (record.claimant() != null) {
             policy.onClaim();
             if (record.claimant().equals(context.self())) {
-                recovery = new Recovery(context, record);
+                recovery = new Recovery(context, service, record);
                 recovery.poll();
             }
         } else if (leader != null) {
@@ -95,8 +94,6 @@ public final class Shard {
         } else if (record.epoch().getLeader().equals(context.self())) {
             LOGGER.info("leading shard {} in {}", record.shard(), record.epoch());
             leader = new Leader(context, record);
-            keyRunWriter = new KeyRunWriter(context, leader);
-            trimmer = new Trimmer(context, leader, keyRunWriter);
         }
         backfill.stop();
         backfill = new Backfill(context, record);
@@ -130,15 +127,12 @@ public final class Shard {
             formerCommittedEnd = leader.getCommits().getCommittedEnd();
             leader.stop();
         }
-        if (keyRunWriter != null) {
-            keyRunWriter.stop();
-        }
+
         if (recovery != null) {
             recovery.stop();
         }
         leader = null;
-        keyRunWriter = null;
-        trimmer = null;
+        role = null;
         recovery = null;
     }
 
@@ -147,12 +141,10 @@ public final class Shard {
         if (leader != null) {
             leader.runTick();
         }
-        if (keyRunWriter != null) {
-            keyRunWriter.runTick();
+        if (findRole() instanceof LeaderRole startedRole) {
+            startedRole.runTick();
         }
-        boolean hasLostEntry =
-                (leader != null && leader.hasLostEntry()) || (keyRunWriter != null && keyRunWriter.hasLostBlock());
-        Optional<ResealPolicy.Reason> reason = policy.runTick(record, hasLostEntry);
+        Optional<ResealPolicy.Reason> reason = policy.runTick(record, leader != null && leader.hasLostEntry());
         if (isProposing) {
             return;
         }
@@ -191,8 +183,10 @@ public final class Shard {
 
     /** An unverified copy may be corrupt, so it lets no node become ready or drop its own copy. */
     public PeerProtocol.ShardStatus getStatus() {
-        boolean isComplete =
-                context.wal().isVerified() && context.store().countMissingEntries(record) == 0 && !hasCorruptEntry();
+        boolean isComplete = service.isCurrent()
+                && context.wal().isVerified()
+                && context.store().countMissingEntries(record) == 0
+                && !hasCorruptEntry();
         return new PeerProtocol.ShardStatus(
                 record.version(),
                 isComplete ? record.epoch().number() : 0,
@@ -211,37 +205,31 @@ public final class Shard {
         return leader != null;
     }
 
-    /** Returns the used fraction of the memory for idempotency keys, or 0 unless this node is the leader. */
-    public double getIdempotencyUsage() {
-        return leader == null ? 0 : leader.getIdempotencyUsage();
-    }
-
-    /** Adds this node's confirmation of the open epoch to {@code reply}, if it can give one. */
-    public void confirmCut(ClientProtocol.CutRequest request, ClientProtocol.CutReply reply) {
-        if (leader != null && leader.isServing()) {
-            reply.leaders().add(leader.confirmCut(request));
-        } else if (isUnfencedFollower()) {
-            reply.followers()
-                    .add(new ClientProtocol.FollowerConfirmation(
-                            record.shard(), record.epoch().number()));
-        }
-    }
-
-    public CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
-        checkEpoch(request.epoch());
-        return getLeader().append(request);
-    }
-
-    public CompletableFuture<ClientProtocol.TrimReply> trim(long position) {
-        getLeader();
-        return requireNonNull(trimmer).trim(position);
-    }
-
-    Leader getLeader() {
-        if (leader == null || !leader.isServing()) {
-            throw createRoleError(leader == null ? "is not the leader" : "is still copying sealed entries");
-        }
+    /** Returns the epoch's leader if it is this node, even if it is not serving yet. */
+    public @Nullable Leader findLeader() {
         return leader;
+    }
+
+    /** Returns null unless this node is the leader and is serving. */
+    public @Nullable R findRole() {
+        if (role == null && leader != null && leader.isServing()) {
+            role = service.tryCreateRole(leader);
+        }
+        return role;
+    }
+
+    /** Is like {@link #findRole}, but throws SQLSTATE 57P03 instead of returning null. */
+    public R getRole() {
+        R startedRole = findRole();
+        if (startedRole == null) {
+            throw createRoleError(leader == null ? "is not the leader" : "is still loading sealed entries");
+        }
+        return startedRole;
+    }
+
+    public R getRole(long epoch) {
+        checkEpoch(epoch);
+        return getRole();
     }
 
     /** Stores a leader's entries, and replies once they are fsynced. */
@@ -292,14 +280,14 @@ public final class Shard {
                 context.self(),
                 Math.max(intactEnd, committedEnd),
                 log.getDurableEnd(),
-                context.store().countMissingEntries(record),
+                context.store().countMissingEntries(record) + (service.isCurrent() ? 0 : 1),
                 isOriginal && !isLeader && intactEnd < log.getHighestEnd(),
                 leaderDurableEnd,
                 isLeader ? committedEnd : null,
                 context.recordCopies().listDurableHolderNames(request.record()));
     }
 
-    private boolean isUnfencedFollower() {
+    public boolean isUnfencedFollower() {
         return record.claimant() == null && record.epoch().getFollowers().contains(context.self());
     }
 

@@ -130,13 +130,9 @@ public final class EntryStore {
                 .sum();
     }
 
-    /** Returns the heap of the shard's idempotency keys and of the index of its entries. */
-    public long getHeapBytes(int shard) {
-        long byteCount = 0;
-        for (StoredEpoch epoch : epochsByShard.get(shard).values()) {
-            byteCount += epoch.getHeapBytes();
-        }
-        return byteCount;
+    /** Returns the heap of the idempotency keys and of the indexes of the entries. */
+    public long getHeapBytes() {
+        return streamEpochs().mapToLong(StoredEpoch::getHeapBytes).sum();
     }
 
     /** Frees the segments that hold nothing retained, and reserves space for the keys that are only in entries. */
@@ -155,13 +151,15 @@ public final class EntryStore {
 
     public void expireWriteRecords(Duration retention) {
         long cutoffNanos = loop.getNanos() - retention.toNanos();
-        streamHistories().forEach(history -> history.expireRecords(cutoffNanos));
+        streamHistories().forEach(history -> history.getKeyedRecords().expireRecords(cutoffNanos));
     }
 
     private Stream<WriteHistory> streamHistories() {
-        return epochsByShard.stream()
-                .flatMap(epochs -> epochs.values().stream())
-                .map(StoredEpoch::history);
+        return streamEpochs().map(StoredEpoch::history);
+    }
+
+    private Stream<StoredEpoch> streamEpochs() {
+        return epochsByShard.stream().flatMap(epochs -> epochs.values().stream());
     }
 
     private final class Restorer implements ReplayTarget {

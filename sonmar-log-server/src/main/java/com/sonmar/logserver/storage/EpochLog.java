@@ -15,8 +15,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,22 @@ public final class EpochLog {
     private static final int SKIPPED_ENTRY_BYTES = 512;
 
     private static final int MAX_REWRITE_BYTES = 1 << 20;
+
+    /**
+     * The entries of one read.
+     *
+     * @param toPosition gives the position in this log of each number from {@code start} to {@code end}, or -1 to end the read
+     * @param tableId unless it is null, an empty array may replace an entry of another table, which is then not read
+     */
+    public record Selection(
+            long start,
+            long end,
+            LongUnaryOperator toPosition,
+            @Nullable Long tableId) {
+        public static Selection ofRange(long fromPosition, long endPosition) {
+            return new Selection(fromPosition, endPosition, LongUnaryOperator.identity(), null);
+        }
+    }
 
     /** Receives each entry when it is stored or replayed, some of them repeatedly. */
     interface Listener {
@@ -173,26 +191,27 @@ public final class EpochLog {
      * missing entry, so there may be none.
      */
     public void readEntries(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
-        readEntries(fromPosition, endPosition, maxBytes, null, _ -> true, callback);
+        readEntries(Selection.ofRange(fromPosition, endPosition), maxBytes, _ -> true, callback);
     }
 
-    /**
-     * Unless {@code tableId} is null, an empty array may replace an entry of another table, which is then not read.
-     * {@code admission} gets the entries' total size before they are read. If it returns false, {@code callback} gets none.
-     */
+    /** {@code admission} gets the entries' total size before they are read. If it returns false, {@code callback} gets none. */
     public void readEntries(
-            long fromPosition,
-            long endPosition,
-            int maxBytes,
-            @Nullable Long tableId,
-            LongPredicate admission,
-            Consumer<List<byte[]>> callback) {
+            Selection selection, int maxBytes, LongPredicate admission, Consumer<List<byte[]>> callback) {
+        Long tableId = selection.tableId();
+        List<EntryKey> keys = new ArrayList<>();
         Map<EntryKey, byte[]> entries = new HashMap<>();
         Map<EntryKey, EntryLocation> locations = new LinkedHashMap<>();
         long byteCount = 0;
         long skippedBytes = 0;
-        for (long position = fromPosition; position < endPosition && byteCount + skippedBytes < maxBytes; position++) {
+        for (long number = selection.start();
+                number < selection.end() && byteCount + skippedBytes < maxBytes;
+                number++) {
+            long position = selection.toPosition().applyAsLong(number);
+            if (position < 0) {
+                break;
+            }
             EntryKey key = toKey(position);
+            keys.add(key);
             if (tableId != null && index.hasOtherTable(position, tableId)) {
                 entries.put(key, SKIPPED_ENTRY);
                 skippedBytes += SKIPPED_ENTRY_BYTES;
@@ -206,10 +225,9 @@ public final class EpochLog {
             } else if (location != null) {
                 locations.put(key, location);
                 byteCount += location.entryBytes();
-            } else if (position == fromPosition && index.findUnverifiedSegment(position) instanceof Integer segmentId) {
-                wal.runAfterVerification(
-                        segmentId,
-                        () -> readEntries(fromPosition, endPosition, maxBytes, tableId, admission, callback));
+            } else if (number == selection.start()
+                    && index.findUnverifiedSegment(position) instanceof Integer segmentId) {
+                wal.runAfterVerification(segmentId, () -> readEntries(selection, maxBytes, admission, callback));
                 return;
             } else {
                 break;
@@ -220,7 +238,7 @@ public final class EpochLog {
             return;
         }
         if (locations.isEmpty()) {
-            callback.accept(listEntries(fromPosition, entries));
+            callback.accept(listEntries(keys, entries));
             return;
         }
         loop.handleResult(
@@ -229,7 +247,7 @@ public final class EpochLog {
                     entries.putAll(diskEntries);
                     locations.keySet().removeAll(diskEntries.keySet());
                     locations.forEach(this::forgetCorruptEntry);
-                    callback.accept(listEntries(fromPosition, entries));
+                    callback.accept(listEntries(keys, entries));
                 },
                 failure -> {
                     throw failure;
@@ -306,13 +324,8 @@ public final class EpochLog {
         }
     }
 
-    private List<byte[]> listEntries(long fromPosition, Map<EntryKey, byte[]> entriesByKey) {
-        List<byte[]> entries = new ArrayList<>(entriesByKey.size());
-        byte[] entry;
-        while ((entry = entriesByKey.get(toKey(fromPosition + entries.size()))) != null) {
-            entries.add(entry);
-        }
-        return entries;
+    private static List<byte[]> listEntries(List<EntryKey> keys, Map<EntryKey, byte[]> entriesByKey) {
+        return keys.stream().map(entriesByKey::get).takeWhile(Objects::nonNull).toList();
     }
 
     private EntryKey toKey(long position) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * The stored {@link WriteHistory} of one epoch's entries in one segment, apart from the idempotency keys.
  *
- * @param sequenceRecords the records of producers and streams, like a checkpoint's payload
+ * @param sequenceRecords the records of streams, like a checkpoint's payload
  * @param keysEndPosition the end of the positions that have an idempotency key
  */
 record HistorySummary(Map<Long, Long> barrierVersionsByPosition, byte[] sequenceRecords, long keysEndPosition) {

@@ -1,6 +1,5 @@
 package com.sonmar.logserver.storage;
 
-import com.google.common.primitives.Shorts;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
@@ -15,15 +14,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition of a {@link KeyRun}, as it is stored.
  *
- * @param fingerprints 16 bits of the ID of each registration
+ * @param fingerprints 16 bits of the ID of each key; before release 0.4.0, only of each registration
+ * @param tags 16 more bits for each fingerprint; null before release 0.4.0
  * @param records the encoded columns, which only a search decodes
  */
-public record KeyBlock(KeyRun run, short[] fingerprints, byte[] records) {
+public record KeyBlock(KeyRun run, short[] fingerprints, short @Nullable [] tags, byte[] records) {
     /** The average size, which is what a search reads of each run. */
     private static final int TARGET_BYTES = 16 << 10;
 
     /** A record's size without its registration, for positions and row counts of up to 32 bits. */
-    private static final int RECORD_BYTES = 30;
+    private static final int RECORD_BYTES = 36;
 
     private static final int ID_BYTES = 2 * Long.BYTES;
     private static final EntryHeader HEADER = new EntryHeader(EntryHeader.Kind.KEY_BLOCK, 0, 0, 0, null);
@@ -56,13 +56,13 @@ public record KeyBlock(KeyRun run, short[] fingerprints, byte[] records) {
 
     private static byte[] encodeEntry(KeyRun run, List<WriteRecord> records) {
         ByteBuffer ids = ByteBuffer.allocate(records.size() * ID_BYTES);
-        List<Short> fingerprints = new ArrayList<>();
-        for (WriteRecord record : records) {
-            WriteId.Keyed id = (WriteId.Keyed) record.id();
+        short[] fingerprints = new short[records.size()];
+        short[] tags = new short[records.size()];
+        for (int index = 0; index < records.size(); index++) {
+            WriteId.Keyed id = (WriteId.Keyed) records.get(index).id();
             ids.putLong(id.highBits()).putLong(id.lowBits());
-            if (record.registration().length > 0) {
-                fingerprints.add(getFingerprint(id));
-            }
+            fingerprints[index] = getFingerprint(id);
+            tags[index] = getTag(id);
         }
         Columns columns = new Columns(
                 ids.array(),
@@ -71,7 +71,7 @@ public record KeyBlock(KeyRun run, short[] fingerprints, byte[] records) {
                         .toArray(),
                 records.stream().mapToLong(WriteRecord::rowCount).toArray(),
                 records.stream().map(WriteRecord::registration).toList());
-        KeyBlock block = new KeyBlock(run, Shorts.toArray(fingerprints), MessageCodec.encode(columns));
+        KeyBlock block = new KeyBlock(run, fingerprints, tags, MessageCodec.encode(columns));
         return EntryCodec.encode(HEADER, MessageCodec.encode(block));
     }
 
@@ -83,6 +83,10 @@ public record KeyBlock(KeyRun run, short[] fingerprints, byte[] records) {
     /** Uses bits that determine neither the shard nor the partition. */
     static short getFingerprint(WriteId.Keyed id) {
         return (short) (id.highBits() >>> (Long.SIZE - Short.SIZE));
+    }
+
+    static short getTag(WriteId.Keyed id) {
+        return (short) (id.highBits() >>> Integer.SIZE);
     }
 
     /** Returns the newest record of {@code id}, if any. */

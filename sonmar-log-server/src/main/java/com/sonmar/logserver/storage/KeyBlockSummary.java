@@ -20,7 +20,7 @@ record KeyBlockSummary(Map<Long, KeyBlock> blocksByIndex) implements StateBuilde
     @Override
     public void addEntry(long position, byte[] entry) {
         KeyBlock block = KeyBlock.decodeEntry(entry);
-        blocksByIndex.put(position, new KeyBlock(block.run(), block.fingerprints(), NO_RECORDS));
+        blocksByIndex.put(position, new KeyBlock(block.run(), block.fingerprints(), block.tags(), NO_RECORDS));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.sonmar.logserver.storage;
 
+import com.sonmar.log.protocol.CommitRecord;
+import com.sonmar.log.protocol.CommitRecordCodec;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.WriteId;
@@ -8,28 +10,21 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deduplication state and the barriers of one epoch's entries. Entries may be added in any order, and every query
+ * The idempotency keys of one epoch's entries, and the streams and barriers of releases before 0.4.0. Entries may be added in any order, and every query
  * ignores those from a given end on. So each replica keeps it current, and a new leader has nothing to load or undo.
  */
 public final class WriteHistory {
     private static final byte[] NO_REGISTRATION = new byte[0];
-
-    private static final class Producer {
-        final NavigableMap<Long, WriteRecord> recordsBySequence = new TreeMap<>();
-        long firstPendingSequence;
-    }
 
     private final KeyedRecordTable keyedRecords = new KeyedRecordTable();
 
     /** Each stream's two latest records, because the latest may lie beyond the sealed end. */
     private final Map<WriteId.Keyed, NavigableMap<Long, WriteRecord>> streams = new HashMap<>();
 
-    private final Map<Long, Producer> producers = new HashMap<>();
     private final NavigableMap<Long, Long> barrierVersionsByPosition = new TreeMap<>();
 
     void addEntry(long position, byte[] entry, long nowNanos) {
@@ -41,6 +36,11 @@ public final class WriteHistory {
         if (kind == EntryHeader.Kind.CHECKPOINT) {
             CheckpointCodec.decodePayload(EntryCodec.copyPayload(entry), nowNanos)
                     .forEach(this::addRecord);
+        }
+        if (kind == EntryHeader.Kind.COMMIT) {
+            for (CommitRecord.KeyOutcome outcome : CommitRecordCodec.decodeOutcomes(entry)) {
+                addRecord(new WriteRecord(outcome.key(), position, 0, nowNanos, outcome.outcome()));
+            }
         }
         if (header.writeId() != null) {
             byte[] registration =
@@ -59,14 +59,8 @@ public final class WriteHistory {
                     records.pollFirstEntry();
                 }
             }
-            case WriteId.Sequenced id -> {
-                Producer producer = producers.computeIfAbsent(id.producerId(), _ -> new Producer());
-                producer.recordsBySequence.putIfAbsent(id.sequence(), record);
-                producer.firstPendingSequence = Math.max(producer.firstPendingSequence, id.firstPendingSequence());
-                producer.recordsBySequence
-                        .headMap(producer.firstPendingSequence)
-                        .clear();
-            }
+            // The clients of earlier releases have stopped.
+            case WriteId.Sequenced _ -> {}
         }
     }
 
@@ -79,25 +73,14 @@ public final class WriteHistory {
                         .ceilingEntry(streamed.sequence());
                 yield next == null ? null : next.getValue();
             }
-            case WriteId.Sequenced sequenced -> {
-                Producer producer = producers.get(sequenced.producerId());
-                yield producer == null ? null : producer.recordsBySequence.get(sequenced.sequence());
-            }
+            case WriteId.Sequenced _ -> null;
         };
         return record != null && record.position() < endPosition ? record : null;
     }
 
-    /** Returns whether the producer has stopped waiting for {@code id}, whose record may therefore be gone. */
-    public boolean isAbandoned(WriteId.Sequenced id) {
-        Producer producer = producers.get(id.producerId());
-        return producer != null && id.sequence() < producer.firstPendingSequence;
-    }
-
-    /** Streams the records of producers and streams before {@code endPosition}. */
+    /** Streams the records of streams before {@code endPosition}. */
     public Stream<WriteRecord> streamSequenceRecords(long endPosition) {
-        return Stream.concat(
-                        producers.values().stream().map(producer -> producer.recordsBySequence),
-                        streams.values().stream())
+        return streams.values().stream()
                 .flatMap(records -> records.values().stream())
                 .filter(record -> record.position() < endPosition);
     }
@@ -116,17 +99,7 @@ public final class WriteHistory {
         return keyedRecords;
     }
 
-    /** A committed checkpoint at or after the trim position repeats the version of the barriers before it. */
     void discardBarriersBefore(long position) {
         barrierVersionsByPosition.headMap(position).clear();
-    }
-
-    void expireRecords(long cutoffNanos) {
-        Predicate<WriteRecord> isExpired = record -> record.storedNanos() - cutoffNanos < 0;
-        keyedRecords.expireRecords(cutoffNanos);
-        producers
-                .values()
-                .removeIf(
-                        producer -> producer.recordsBySequence.values().stream().allMatch(isExpired));
     }
 }

@@ -15,7 +15,7 @@ class StreamHistoryTest {
     @Test
     void everySequenceUpToTheHighestIsADuplicateAfterExpiryAndACheckpoint() {
         List.of(9, 3, 7, 5).forEach(this::addBatch);
-        history.expireRecords(Long.MAX_VALUE / 2);
+        history.getKeyedRecords().expireRecords(Long.MAX_VALUE / 2);
         WriteHistory restored = new WriteHistory();
         byte[] checkpoint = CheckpointCodec.encodePayloads(
                         history.streamSequenceRecords(10).toList(), 0)

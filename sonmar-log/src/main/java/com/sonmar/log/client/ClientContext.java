@@ -1,5 +1,6 @@
 package com.sonmar.log.client;
 
+import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.rpc.RpcClient;
@@ -8,13 +9,27 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What the calls of one client share.
+ * What the calls of one client share. It is confined to {@code loop}.
  *
- * @param callsByShard the unfinished calls, which a new epoch restarts
+ * @param callsByShard the unfinished calls of the data shards and the commit shard, which a new epoch restarts
+ * @param committedEnds the highest position of each data shard that a reply has shown
  */
 record ClientContext(
         EventLoop loop,
         RpcClient rpc,
         ShardDirectory directory,
         Duration requestTimeout,
-        List<Set<ShardCall<?, ?>>> callsByShard) {}
+        List<Set<ShardCall<?, ?>>> callsByShard,
+        List<Long> committedEnds) {
+    int getCommitShard() {
+        return CommitRecord.getCommitShard(committedEnds.size());
+    }
+
+    void raiseCommittedEnds(List<Long> positions) {
+        for (int shard = 0; shard < positions.size(); shard++) {
+            if (positions.get(shard) > committedEnds.get(shard)) {
+                committedEnds.set(shard, positions.get(shard));
+            }
+        }
+    }
+}

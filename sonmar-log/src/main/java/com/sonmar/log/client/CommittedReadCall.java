@@ -6,33 +6,38 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
+/** Reads from the leader. Any holder of a committed part can serve it, so retries rotate through them. */
 abstract class CommittedReadCall<T> extends ShardCall<T, T> {
-    /** No new epoch ends an attempt on a silent former replica. Each unanswered attempt adds this much again. */
+    /** No new epoch ends an attempt on another silent node. Each unanswered attempt adds this much again. */
     private static final Duration NON_LEADER_TIMEOUT = Duration.ofMillis(250);
 
-    private int sealedAttemptCount;
+    /** For the same reason, another node is asked to wait only briefly for new entries. */
+    private static final Duration MAX_NON_LEADER_WAIT = Duration.ofMillis(100);
+
+    private long rotationEpoch;
+    private int holderIndex;
     private int timeoutCount;
 
     CommittedReadCall(ClientContext context, int shard) {
-        super(context, shard);
+        super(context, Objects.checkIndex(shard, context.getCommitShard()));
     }
 
-    /** Sends one attempt, which takes at most {@code maxTimeout}, to a node that may have {@code fromPosition}. */
+    /** Sends one attempt. {@code createRequest} gets the time, up to {@code maxWait}, for which the node may hold it. */
     final <Q, R> CompletableFuture<R> callHolder(
-            ShardRecord record, long fromPosition, RpcMethod<Q, R> method, Q request, Duration maxTimeout) {
-        Replica target = record.epoch().getLeader();
-        Duration timeout = maxTimeout;
-        if (fromPosition < record.epoch().startPosition()) {
-            List<Replica> holders = record.getHolders();
-            target = holders.get(sealedAttemptCount++ % holders.size());
-            if (!target.equals(record.epoch().getLeader())) {
-                timeout = Comparators.min(timeout, NON_LEADER_TIMEOUT.multipliedBy(1L + timeoutCount));
-            }
-        }
-        return context.rpc().call(target.address(), method, request, timeout);
+            ShardRecord record, RpcMethod<Q, R> method, Duration maxWait, Function<Duration, Q> createRequest) {
+        List<Replica> holders = record.getHolders();
+        holderIndex = record.epoch().number() == rotationEpoch ? (holderIndex + 1) % holders.size() : 0;
+        rotationEpoch = record.epoch().number();
+        Duration wait = holderIndex == 0 ? maxWait : Comparators.min(maxWait, MAX_NON_LEADER_WAIT);
+        Duration timeout = holderIndex == 0
+                ? ATTEMPT_TIMEOUT
+                : Comparators.min(ATTEMPT_TIMEOUT, NON_LEADER_TIMEOUT.multipliedBy(1L + timeoutCount));
+        return context.rpc()
+                .call(holders.get(holderIndex).address(), method, createRequest.apply(wait), timeout.plus(wait));
     }
 
     @Override
@@ -41,7 +46,7 @@ abstract class CommittedReadCall<T> extends ShardCall<T, T> {
     }
 
     @Override
-    final void onReply(T reply) {
+    void onReply(T reply) {
         result.complete(reply);
     }
 }

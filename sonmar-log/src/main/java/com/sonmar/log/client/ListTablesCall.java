@@ -3,6 +3,7 @@ package com.sonmar.log.client;
 import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.ShardRecord;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists the tables of a shard's committed entries. */
@@ -16,6 +17,6 @@ final class ListTablesCall extends CommittedReadCall<TableListing> {
 
     @Override
     CompletableFuture<TableListing> sendAttempt(ShardRecord record) {
-        return callHolder(record, request.fromPosition(), ClientProtocol.LIST_TABLES, request, ATTEMPT_TIMEOUT);
+        return callHolder(record, ClientProtocol.LIST_TABLES, Duration.ZERO, _ -> request);
     }
 }

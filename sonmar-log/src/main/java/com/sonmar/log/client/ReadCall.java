@@ -29,12 +29,29 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
 
     @Override
     CompletableFuture<ReadResult> sendAttempt(ShardRecord record) {
-
-        long elapsedNanos = context.loop().getNanos() - startNanos;
-        Duration maxWait = Duration.ofNanos(Math.max(0, request.maxWait().toNanos() - elapsedNanos));
-        var attempt = new ReadRequest(shard, request.fromPosition(), request.tableId(), request.maxBytes(), maxWait);
-        return callHolder(record, request.fromPosition(), ClientProtocol.READ, attempt, ATTEMPT_TIMEOUT.plus(maxWait))
+        return callHolder(
+                        record,
+                        ClientProtocol.READ,
+                        getRemainingWait(),
+                        wait -> new ReadRequest(
+                                shard, request.fromPosition(), request.tableId(), request.maxBytes(), wait))
                 .thenApply(ReadCall::decodeReply);
+    }
+
+    @Override
+    void onReply(ReadResult reply) {
+        if (reply.nextPosition() == request.fromPosition() && getRemainingWait().isPositive()) {
+            startAttempt();
+        } else {
+            result.complete(reply);
+        }
+    }
+
+    /** A node learns of a commit a little after its leader, so the call waits for an entry that it knows to be committed. */
+    private Duration getRemainingWait() {
+        boolean isCommitted = request.fromPosition() < context.committedEnds().get(shard);
+        Duration remainingWait = request.maxWait().minusNanos(context.loop().getNanos() - startNanos);
+        return Comparators.max(remainingWait, isCommitted ? MAX_EXPECTED_WAIT : Duration.ZERO);
     }
 
     @Override
@@ -50,7 +67,7 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
             entries.add(new DataEntry(
                     positioned.position(),
                     header.tableId(),
-                    header.catalogVersion(),
+                    positioned.catalogVersion(),
                     header.rowCount(),
                     EntryCodec.copyPayload(positioned.entry())));
         }

@@ -50,11 +50,14 @@ abstract class ShardCall<R, T> {
 
     abstract CompletableFuture<R> sendAttempt(ShardRecord record);
 
-    /** Completes {@link #result}. */
+    /** Completes {@link #result}, or calls {@link #startAttempt} or {@link #onFailure}. */
     abstract void onReply(R reply);
 
     /** Called when the attempt to {@link #getAttemptEpoch} may have taken effect without a reply. */
     void onUnknownOutcome() {}
+
+    /** Called on the loop after {@link #result} has completed. */
+    void onCompletion() {}
 
     /** Completes {@link #result}. */
     void onAbort(String message) {
@@ -72,18 +75,21 @@ abstract class ShardCall<R, T> {
 
     /** Starts the call, from any thread. */
     CompletableFuture<T> start(Duration timeout) {
-        EventLoop loop = context.loop();
-        loop.execute(() -> {
-            Set<ShardCall<?, ?>> calls = context.callsByShard().get(shard);
-            calls.add(this);
-            scheduleCheck(FIRST_REFRESH_DELAY.plus(getExpectedWait()), loop.getNanos(), timeout);
-            result.whenComplete((_, _) -> loop.execute(() -> {
-                calls.remove(this);
-                timer.cancel();
-            }));
-            startAttempt();
-        });
+        context.loop().execute(() -> startOnLoop(timeout));
         return result;
+    }
+
+    void startOnLoop(Duration timeout) {
+        EventLoop loop = context.loop();
+        Set<ShardCall<?, ?>> calls = context.callsByShard().get(shard);
+        calls.add(this);
+        scheduleCheck(FIRST_REFRESH_DELAY.plus(getExpectedWait()), loop.getNanos(), timeout);
+        result.whenComplete((_, _) -> loop.execute(() -> {
+            calls.remove(this);
+            timer.cancel();
+            onCompletion();
+        }));
+        startAttempt();
     }
 
     void onRecord(ShardRecord record) {
@@ -121,7 +127,7 @@ abstract class ShardCall<R, T> {
         }
     }
 
-    private void startAttempt() {
+    final void startAttempt() {
         ShardRecord record = context.directory().findRecord(shard);
         if (result.isDone() || record == null) {
             return;
@@ -146,8 +152,8 @@ abstract class ShardCall<R, T> {
                         });
     }
 
-    private void onFailure(SonmarException failure) {
-        if (failure.getState() == SqlState.SNAPSHOT_TOO_OLD) {
+    final void onFailure(SonmarException failure) {
+        if (failure.getState() == SqlState.SNAPSHOT_TOO_OLD || failure.getState() == SqlState.DISK_FULL) {
             result.completeExceptionally(failure);
             return;
         }

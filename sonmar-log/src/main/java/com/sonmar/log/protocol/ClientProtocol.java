@@ -1,11 +1,15 @@
 package com.sonmar.log.protocol;
 
-import com.sonmar.log.KeyReservation;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CutPositions;
+import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.TableListing;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,65 +17,116 @@ import org.jspecify.annotations.Nullable;
  * tries again, at the node that the shard's newest record names.
  */
 public final class ClientProtocol {
-    public static final RpcMethod<Append, AppendReply> APPEND =
-            new RpcMethod<>("log.append", Append.class, AppendReply.class);
+    public static final RpcMethod<Stage, StageReply> STAGE =
+            new RpcMethod<>("log.stage", Stage.class, StageReply.class);
+    public static final RpcMethod<Commit, CommitReply> COMMIT =
+            new RpcMethod<>("log.commit", Commit.class, CommitReply.class);
+    public static final RpcMethod<Barrier, Barrier> WRITE_BARRIER =
+            new RpcMethod<>("log.write-barrier", Barrier.class, Barrier.class);
+    public static final RpcMethod<FindOutcomes, KnownKeys> FIND_OUTCOMES =
+            new RpcMethod<>("log.find-outcomes", FindOutcomes.class, KnownKeys.class);
+    public static final RpcMethod<FindLegacyKey, LegacyKeyReply> FIND_LEGACY_KEY =
+            new RpcMethod<>("log.find-legacy-key", FindLegacyKey.class, LegacyKeyReply.class);
     public static final RpcMethod<CutRequest, CutReply> CUT =
             new RpcMethod<>("log.cut", CutRequest.class, CutReply.class);
+    public static final RpcMethod<ReadState, LogState> READ_STATE =
+            new RpcMethod<>("log.read-state", ReadState.class, LogState.class);
+    public static final RpcMethod<Positions, CutPositions> FIND_CUT =
+            new RpcMethod<>("log.find-cut", Positions.class, CutPositions.class);
     public static final RpcMethod<ReadRequest, ReadReply> READ =
             new RpcMethod<>("log.read", ReadRequest.class, ReadReply.class);
     public static final RpcMethod<ListTables, TableListing> LIST_TABLES =
             new RpcMethod<>("log.list-tables", ListTables.class, TableListing.class);
-    public static final RpcMethod<Trim, TrimReply> TRIM = new RpcMethod<>("log.trim", Trim.class, TrimReply.class);
+
+    /** Raises the trim positions, and returns them. */
+    public static final RpcMethod<Positions, Positions> TRIM =
+            new RpcMethod<>("log.trim", Positions.class, Positions.class);
 
     private ClientProtocol() {}
+
+    /** Parts for the shards that one node leads. */
+    public record Stage(List<PartEntry> parts) {}
+
+    public record PartEntry(int shard, long epoch, byte[] entry) {}
+
+    /** Has one outcome for each part of the request. */
+    public record StageReply(List<PartOutcome> outcomes) {}
+
+    /** @param failureState null if the part is durable at the staging index {@code index} */
+    public record PartOutcome(long index, @Nullable SqlState failureState, String failureMessage) {}
 
     /**
      * Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed.
      *
-     * @param minPosition an entry before this position is no earlier attempt, even if it has the same write ID
-     * @param hasEarlierEpochAttempt an attempt in an earlier epoch may have been written
+     * @param firstPendingSequence the producer has stopped waiting for all lower sequences
      */
-    public record Append(
-            int shard,
-            long epoch,
-            byte[] entry,
-            long minPosition,
-            long[] keyHashes,
-            @Nullable Long unchangedSincePosition,
-            @Nullable KeyReservation reservation,
-            boolean hasEarlierEpochAttempt) {}
-
-    /** A leader that is fenced before the entry commits fails the request with SQLSTATE 40003 instead. */
-    public sealed interface AppendReply {}
+    public record Commit(long epoch, long producerId, long firstPendingSequence, List<Attempt> attempts) {}
 
     /**
-     * @param position -1 if a lookup found no entry
-     * @param registration for a registration, the payload of the first one; otherwise it is empty
+     * @param hasEarlierEpochAttempt an attempt in an earlier epoch may have been written
+     * @param proposal an encoded {@link Proposal}
      */
-    public record Appended(long position, long rowCount, byte[] registration) implements AppendReply {}
+    public record Attempt(long sequence, boolean hasEarlierEpochAttempt, byte[] proposal) {}
 
-    /** @param isEpochStored the epoch has a committed entry, so two disks show where the earlier epochs end */
-    public record AppendRefused(RefusalReason reason, String message, boolean isEpochStored) implements AppendReply {}
+    /**
+     * A leader that is fenced before it can reply fails the request with SQLSTATE 40003 instead.
+     *
+     * @param rejectionsBySequence the attempts that have not committed
+     * @param positions a cut that includes all other attempts
+     * @param isEpochStored the epoch has a committed record, so two disks show where the earlier epochs end
+     */
+    public record CommitReply(Map<Long, Rejection> rejectionsBySequence, List<Long> positions, boolean isEpochStored) {}
 
-    /** @param previousPositions those of the client's previous round, or zeros */
-    public record CutRequest(List<Long> previousPositions) {}
+    /** Why an attempt wrote nothing. */
+    public sealed interface Rejection {}
 
-    /** The epochs in which a node, when it got the request, was an unfenced leader or follower. */
-    public record CutReply(List<LeaderConfirmation> leaders, List<FollowerConfirmation> followers) {}
+    public record KnownKeys(List<CommitRecord.KeyOutcome> outcomes) implements Rejection {}
 
-    /** @param changedSlotMask the slots of {@code TableVersions} that may have an entry at or after the previous position */
-    public record LeaderConfirmation(
-            int shard, long epoch, long committedEnd, long barrierVersion, long changedSlotMask) {}
+    /** The leader gives the same answer to every other attempt of the sequence. */
+    public record Refusal(RefusalReason reason, String message) implements Rejection {}
 
-    public record FollowerConfirmation(int shard, long epoch) {}
+    /** The attempt may be repeated after a backoff. */
+    public record Postponement(String message) implements Rejection {}
 
-    public record PositionedEntry(long position, byte[] entry) {}
+    /** The attempt has to wait for a reservation, and so needs a request of its own. */
+    public record ReservedKeys() implements Rejection {}
+
+    public record FindOutcomes(List<WriteId.Keyed> keys) {}
+
+    /** @param minPosition an entry before this position does not count, even if it has the same write ID */
+    public record FindLegacyKey(int shard, WriteId id, boolean isRegistration, long minPosition) {}
+
+    /** @param registration the payload of a registration, otherwise empty */
+    public record LegacyKeyReply(boolean isFound, long rowCount, byte[] registration) {}
+
+    /** @param previousRecordEnd that of the client's previous round, or 0 */
+    public record CutRequest(long previousRecordEnd) {}
+
+    /** The role that a node had in the commit shard when it got the request. */
+    public sealed interface CutReply {}
+
+    /**
+     * @param recordEnd the index after the last committed record
+     * @param changedSlotMask the slots of {@code TableVersions} that may have a part in a record from the previous end on
+     */
+    public record LeaderConfirmation(long epoch, long recordEnd, CutPositions cut, long changedSlotMask)
+            implements CutReply {}
+
+    public record FollowerConfirmation(long epoch) implements CutReply {}
+
+    public record NoConfirmation() implements CutReply {}
+
+    /**
+     * @param minRecordEnd that of a cut round; a deposed leader has not reached it
+     * @param registerName null for all registers
+     */
+    public record ReadState(long minRecordEnd, @Nullable String registerName) {}
+
+    public record Positions(List<Long> values) {}
+
+    public record PositionedEntry(long position, long catalogVersion, byte[] entry) {}
 
     public record ReadReply(List<PositionedEntry> entries, long nextPosition) {}
 
     public record ListTables(int shard, long fromPosition) {}
-
-    public record Trim(int shard, long position) {}
-
-    public record TrimReply(long trimPosition) {}
 }

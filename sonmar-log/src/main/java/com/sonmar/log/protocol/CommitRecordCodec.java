@@ -1,7 +1,6 @@
 package com.sonmar.log.protocol;
 
 import com.sonmar.common.codec.MessageCodec;
-import com.sonmar.common.codec.Varints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.LogRegister;
@@ -11,8 +10,6 @@ import java.util.List;
 
 /** The binary encoding of a {@link CommitRecord}. The outcomes come first, because every replica indexes them. */
 public final class CommitRecordCodec {
-    /** The largest encoded size of a part. */
-    public static final int MAX_PART_BYTES = 5 * Varints.MAX_BYTES;
 
     private static final byte FORMAT_VERSION = 1;
     private static final byte[] NO_BYTES = {};

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the log knows about an entry.
  *
- * @param catalogVersion the writer's version for data; the barrier version for a barrier or a checkpoint
+ * @param catalogVersion only before release 0.4.0: the writer's version for data, and the barrier version for a barrier or a checkpoint
+ * @param writeId only before release 0.4.0
  */
 public record EntryHeader(
         Kind kind,
@@ -13,24 +14,13 @@ public record EntryHeader(
         long catalogVersion,
         long rowCount,
         @Nullable WriteId writeId) {
-    private static final long LOOKUP_ROW_COUNT = -1;
-
-    /** Returns the header of a request that only searches for an entry with {@code writeId}, and is never stored. */
-    public static EntryHeader createLookup(Kind kind, WriteId writeId) {
-        return new EntryHeader(kind, 0, 0, LOOKUP_ROW_COUNT, writeId);
-    }
-
-    public boolean isLookup() {
-        return rowCount == LOOKUP_ROW_COUNT;
-    }
-
-    /** The ordinals are stored. */
+    /** The ordinals are stored. Only releases before 0.4.0 wrote the first three. */
     public enum Kind {
         DATA,
         BARRIER,
         /** The first registration of an idempotency key. */
         REGISTRATION,
-        /** Repeats the sequence numbers and the barrier version of entries that are about to be trimmed. */
+        /** Repeats the stream sequences of {@link #DATA} entries that are about to be trimmed. */
         CHECKPOINT,
         /** The idempotency keys of earlier entries. It has no position in the shard. */
         KEY_BLOCK,

@@ -223,7 +223,9 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
             emptyPaths.forEach(path -> operations.add(Znodes.createPersistent(path, Znodes.NO_DATA)));
             zooKeeper.multi(operations);
         }
-        List<String> addedPaths = new ArrayList<>(List.of(Znodes.LEASE_SESSIONS));
+        ClusterInfo stored = Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class);
+        String commitShardPath = Znodes.getPath(Znodes.EPOCHS, stored.shardCount());
+        List<String> addedPaths = new ArrayList<>(List.of(Znodes.LEASE_SESSIONS, commitShardPath));
         for (Role role : Role.values()) {
             addedPaths.add(ZooKeeperMembership.getRolePath(role));
         }
@@ -232,6 +234,6 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
                 zooKeeper.multi(List.of(Znodes.createPersistent(path, Znodes.NO_DATA)));
             }
         }
-        return Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class);
+        return stored;
     }
 }
