@@ -77,8 +77,7 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.query.memory.queued", queryMemory, MemoryPool::getQueuedCount);
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
-        writeService = new LogWriteService(
-                log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();

@@ -33,7 +33,7 @@ public sealed interface ConflictAction {
                     node -> node instanceof Expression.ColumnReference(int index, var _) && index == column);
         }
 
-        DoUpdate rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        public DoUpdate rewriteExpressions(UnaryOperator<Expression> rewriter) {
             return new DoUpdate(
                     condition == null ? null : rewriter.apply(condition),
                     newRow.stream().map(rewriter).toList());

@@ -13,6 +13,7 @@ import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.ingest.mutation.ReplayPlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * Makes a replay repeat a write's values of {@code random()}. The executor's row identities differ between a scan and a replay, so
  * each call that depends on the target hashes explicit columns instead: the target's key, and a tag of each row that is joined to it.
  */
-final class RandomCallBinder {
+public final class RandomCallBinder {
     private int referenceCount;
 
     /** {@code plan} outputs a node's columns, and then the other columns of {@code identity}, which is unique for one outer row. */
@@ -60,12 +61,12 @@ final class RandomCallBinder {
     private RandomCallBinder() {}
 
     /** Binds the calls of an UPDATE's or DELETE's plan. One output row applies for each key, which is in {@code keyIndexes}. */
-    static PlanNode bindChanges(PlanNode plan, List<Integer> keyIndexes) {
+    public static PlanNode bindChanges(PlanNode plan, List<Integer> keyIndexes) {
         return containsCall(plan) ? bindProjections(plan, getColumns(plan, keyIndexes)) : plan;
     }
 
     /** Binds the calls of an upsert's source, unless they keep it at the cut, which a volatile key or condition does. */
-    static PlanNode bindProposedRows(PlanNode plan, List<Integer> keyIndexes) {
+    public static PlanNode bindProposedRows(PlanNode plan, List<Integer> keyIndexes) {
         List<Expression> key = getColumns(plan, keyIndexes);
         PlanNode selection = plan;
         while (selection instanceof PlanNode.Project project) {

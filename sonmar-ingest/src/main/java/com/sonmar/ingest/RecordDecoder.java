@@ -2,6 +2,7 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.ingest.format.JsonDocumentReader;
 import java.io.IOException;

@@ -4,6 +4,10 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.ingest.mutation.InsertOnConflict;
+import com.sonmar.ingest.mutation.StatementRows;
+import com.sonmar.ingest.mutation.UpdateLineage;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +19,7 @@ public sealed interface WriteCommand {
 
     /** Returns the table of each scan, except for the scan of an UPDATE's or DELETE's target. */
     default List<TableDefinition> listSourceTables() {
-        if (this instanceof Load) {
+        if (this instanceof Load || this instanceof Rows) {
             return List.of();
         }
         List<TableDefinition> tables = Plans.listScannedTables(StatementRows.getSource(this));
@@ -24,7 +28,7 @@ public sealed interface WriteCommand {
 
     /** Returns scans of the columns whose values the write uses, also those of its target. */
     default List<PlanNode.Scan> listUsedColumns() {
-        if (this instanceof Load) {
+        if (this instanceof Load || this instanceof Rows) {
             return List.of();
         }
         List<PlanNode.Scan> scans = new ArrayList<>(Plans.listScans(StatementRows.getSource(this)));
@@ -47,16 +51,19 @@ public sealed interface WriteCommand {
                         && table.isKeyed()
                         && (!InsertOnConflict.replacesWholeRow(table, action)
                                 || InsertOnConflict.updatesFromOwnTable(table, source, action))
-                : !(this instanceof Load);
+                : !loadsRows();
     }
 
     /** Returns false for UPDATE and DELETE, which only change existing rows. */
     default boolean loadsRows() {
-        return this instanceof Insert || this instanceof Load;
+        return !(this instanceof Update || this instanceof Delete);
     }
 
     /** Rows in an external format. {@code input} is read to its end, unless it is invalid, and is not closed. */
     record Load(TableDefinition table, InputFormat format, InputStream input) implements WriteCommand {}
+
+    /** The output of a {@link RecordDecoder}, whose memory the caller has reserved. Its transaction has no idempotency key. */
+    record Rows(TableDefinition table, List<InputRows> batches) implements WriteCommand {}
 
     /** {@code source} outputs whole rows in the table's types. */
     record Insert(

@@ -1,34 +1,26 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.union.Cut;
-import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
- * The write path of one gateway. Calls block, and interrupting the thread cancels them. SQLSTATE 40003 means that the
- * outcome is unknown; after any other error nothing was written.
+ * The write path of one gateway. Calls block, and interrupting the thread cancels them. After SQLSTATE 40003 a transaction is
+ * stored whole or not at all; after any other error it has written nothing.
  */
 public interface WriteService extends AutoCloseable {
-    /** Starts an empty buffer of writes, for a transaction or for the statements of one pipelined batch. */
     WriteTransaction beginTransaction();
 
     /** Returns whether the calling thread has begun the one transaction beyond {@code ingest.memory}, for which other writes may wait. */
     boolean ownsLargeRequest();
 
-    /** Returns the catalog version with which the first attempt of {@code idempotencyKey} was planned, if one is registered. */
-    Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey);
+    /** Returns a catalog version whose names the write with {@code idempotencyKey} has used, if it has committed. */
+    OptionalLong findCommittedVersion(TableDefinition table, String idempotencyKey);
 
-    /** Returns the cut of the first attempt of {@code idempotencyKey}, if one is registered and its rows depend on a cut. */
-    Optional<Cut> findRegisteredCut(TableDefinition table, String idempotencyKey);
-
-    /** Returns whether all parts of the write with {@code idempotencyKey} are known to be stored. */
-    boolean isWriteComplete(TableDefinition table, String idempotencyKey);
-
-    /** Validates and appends one write, and returns its row count once every row is acknowledged. */
-    default long execute(WriteCommand command, WriteOptions options) {
+    /** Commits one write as a transaction. */
+    default CommitOutcome execute(WriteCommand command, WriteOptions options) {
         try (WriteTransaction transaction = beginTransaction()) {
             transaction.add(command, options);
-            return transaction.commit().getFirst();
+            return transaction.commit(0);
         }
     }
 

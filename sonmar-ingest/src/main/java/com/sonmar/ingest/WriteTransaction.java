@@ -1,23 +1,28 @@
 package com.sonmar.ingest;
 
+import com.google.common.hash.HashCode;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.log.CommitCondition;
+import com.sonmar.log.LogRegister;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.union.Cut;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that are validated when they are added and appended, in order, when they are committed. Consecutive inserts
- * into one table share log entries. One thread uses it at a time; after an error or a commit it can only be closed.
+ * Writes that are evaluated and validated when they are added, and stored by one commit, together with the transaction's DDL. One
+ * thread uses it at a time. After an error it can only be rolled back to a savepoint or closed, and after a commit only closed.
  */
 public interface WriteTransaction extends AutoCloseable {
     /**
-     * Evaluates and validates a write, and returns its provisional row count. UPDATE, DELETE and ON CONFLICT see the
-     * buffered rows of their target; any other read of a table with buffered writes is SQLSTATE 0A000.
+     * Evaluates a write, whose scans see the transaction's earlier writes and DDL, and returns its provisional row count. Once an
+     * idempotency key of the transaction is known to have committed, that is the recorded count.
      */
     default long add(WriteCommand command, WriteOptions options) {
         return add(command, options, null);
@@ -26,88 +31,72 @@ public interface WriteTransaction extends AutoCloseable {
     /** @param transactionCut if not null, returns the cut that replaces a fresh one, and which stays pinned until {@link #close} */
     long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut);
 
-    /**
-     * Like {@link #add}, for a write whose scans all see the buffered rows.
-     * A conflict could change those rows, so the write must be rolled back before the commit.
-     */
-    long addPreview(WriteCommand command, WriteOptions options);
-
-    /** Returns a form of {@code command} that can be added twice. It counts towards the transaction's memory until the end. */
-    RetainedCommand retainCommand(WriteCommand command);
-
-    /** Adds an UPDATE or DELETE that {@link #skipAppliedWrites} had selected before it was rolled back. */
-    void addSkipped(WriteCommand command, WriteOptions options, long rowCount);
+    /** Returns the cut at which the last write, which must scan a table, read it. */
+    Cut getLastReadCut();
 
     /**
-     * Skips the writes that an earlier attempt has applied, as a commit otherwise does, and returns the savepoint before each. Throws
-     * SQLSTATE 0A000 if the others cannot be applied safely.
-     *
-     * @param losesRows whether the transaction's DDL removes rows or values from the table with an ID
+     * Returns a plan for {@code cut}, whose catalog lacks the transaction's DDL, in which the scans of {@code plan} see that DDL and
+     * the transaction's writes. Later writes do not change it. If a concurrent write changes a stored row from which the
+     * buffered rows of a scanned table were computed, the commit fails with SQLSTATE 40001.
      */
-    Set<Integer> skipAppliedWrites(LongPredicate losesRows);
+    PlanNode overlayPlan(PlanNode plan, PinnedCut cut);
 
-    /** Returns the row count that an earlier attempt has recorded for a write that {@link #skipAppliedWrites} has returned. */
-    Optional<Long> findOriginalRowCount(int savepoint);
+    /** Returns whether {@link #overlayPlan} may change a scan of the table. */
+    boolean hasChanges(long tableId);
 
-    /** Commits the writes since the last stage, and returns their row counts. Further writes may follow, and read their rows. */
-    List<Long> commitStage(boolean hasReportedCounts);
+    /** Declares a table that the transaction's DDL creates. It is empty, and its ID is the one that it will have. */
+    void createTable(TableDefinition table);
 
-    /** Treats the retried writes of {@code previous}, a closed write group of the same message, as preceding. Call it before any write. */
-    void inheritRetriedWrites(WriteTransaction previous);
+    /** Discards the writes to a table that the transaction's DDL truncates or drops, and treats it as empty from now on. */
+    void clearTable(TableDefinition table);
 
-    /** Declares the tables whose names or column names the transaction's own DDL changes. For others a reused name fails the commit with SQLSTATE 40001. */
-    void allowRenames(Set<Long> tableIds);
+    /** Declares that the transaction's DDL renames a table or changes its columns. {@code table} is the definition before that. */
+    void alterTable(TableDefinition table);
+
+    /** Makes a DDL statement with {@code digest} a part of what a retry must repeat. */
+    void addSchemaStatement(HashCode digest);
+
+    /**
+     * Gives each attempt of the commit further conditions. {@code createConditions} is called after the parts are staged, and must
+     * throw once a condition can no longer hold.
+     */
+    void setConditions(Supplier<List<CommitCondition>> createConditions);
+
+    /**
+     * Makes the commit fail with SQLSTATE 40001 if a concurrent write changes a row that UPDATE, DELETE or ON CONFLICT changes. That
+     * includes later upserts of whole rows, which otherwise have no condition.
+     */
+    void forbidReplay();
+
+    /** Stores {@code register} with the commit, which fails with SQLSTATE 40001 unless the register has the previous version. */
+    void addRegister(LogRegister register);
+
+    /** Makes the commit call {@code check} with each catalog whose content version it is sent with. An exception fails it. */
+    void setCatalogCheck(Consumer<Catalog> check);
+
+    /**
+     * Makes the commit apply catalog edits. {@code createEdits} derives at least one from the latest catalog, or throws; it may be
+     * called again.
+     */
+    void setSchemaChange(Function<Catalog, List<CatalogEdit>> createEdits);
 
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();
 
-    /** Returns the cut at which the last write, which must scan a table, read it. For a retry that is the first attempt's cut. */
-    Cut getLastReadCut();
-
-    /** Returns the number of the last write's rows that earlier attempts have stored, or nothing unless it is a retry. */
-    OptionalLong findRetriedRowCount();
-
-    /** Returns the last write, or null if it has no idempotency key. It retains its rows. */
-    @Nullable
-    IdempotentWrite findLastIdempotentWrite();
-
-    /** Returns whether a write that an earlier attempt has applied, and this one skips, would use rows of the table. */
-    boolean hasSkippedReader(long tableId);
-
-    boolean hasWrites(long tableId);
-
-    /** Returns whether an UPDATE or DELETE reads hidden columns of its target's buffered rows, which only a preview has. */
-    boolean readsBufferedHiddenColumns(WriteCommand command, WriteOptions options);
-
-    /** Returns the number of rows that the commit has so far appended to the log for the table. */
-    long getAppendedRowCount(long tableId);
-
-    /** Returns a marker of the writes so far, for {@link #rollBackTo}. The marker of no writes is 0. */
+    /** Returns a marker for {@link #rollBackTo}. The marker of an empty transaction is 0. */
     int createSavepoint();
 
-    /** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
+    /** Discards the writes and declarations after {@code savepoint}, also a failed write, and accepts writes again. */
     void rollBackTo(int savepoint);
 
     /**
-     * Like {@link #rollBackTo}, for writes that will be added again in later stages. Until then no write is appended to a table for
-     * which another attempt has begun to store one of them; the error is SQLSTATE 40003.
+     * Stores the transaction. A retry of one with an idempotency key stores nothing: it returns the recorded outcome, or fails with
+     * SQLSTATE 22023 if its statements differ, or 55000 if the first attempt's rows are known to be gone.
+     *
+     * @param reportedWriteCount the number of first writes whose provisional row counts the client has received. If a concurrent
+     *     write changes one of those, the error is SQLSTATE 40001.
      */
-    void deferWritesAfter(int savepoint);
-
-    /**
-     * Appends the writes and returns the final row count of each, which differs from the provisional one if a
-     * concurrent write changed whether a row matches.
-     */
-    List<Long> commit();
-
-    /**
-     * Commits writes whose provisional row counts the client has already received. If a count no longer holds, the
-     * error is SQLSTATE 40001, or 40003 once a part of the transaction is written.
-     */
-    List<Long> commitReportedCounts();
-
-    /** Commits the writes before {@code savepoint} like {@link #commitReportedCounts}. It registers all idempotency keys. Only a further commit may follow. */
-    void commitUpTo(int savepoint);
+    CommitOutcome commit(int reportedWriteCount);
 
     /** Discards what is not committed and releases its memory. */
     @Override

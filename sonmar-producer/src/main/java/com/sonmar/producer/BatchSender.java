@@ -74,7 +74,7 @@ final class BatchSender {
                 }
                 failure = request.uri() + " returned status " + status + ": " + response.body();
                 if (status == HttpURLConnection.HTTP_CONFLICT) {
-                    // The table was replaced after a part of the batch was stored, which a retry would store again.
+                    // A release without atomic commits has stored a part of the batch, which no retry completes.
                     throw new DeliveryException(Outcome.UNKNOWN, failure);
                 }
                 if (status < HttpURLConnection.HTTP_INTERNAL_ERROR

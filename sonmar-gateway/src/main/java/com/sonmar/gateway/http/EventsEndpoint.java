@@ -1,27 +1,36 @@
 package com.sonmar.gateway.http;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Longs;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.security.User;
-import com.sonmar.gateway.session.FirstAttempt;
 import com.sonmar.gateway.session.SessionServices;
-import com.sonmar.ingest.UniqueKeys;
+import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.metadata.Catalog;
 import com.sun.net.httpserver.Headers;
+import java.io.BufferedInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** {@code POST /v1/tables/{table}/events}. */
 record EventsEndpoint(SessionServices services) {
-    /** Returns the row count once every row of {@code body} is acknowledged. */
-    long writeEvents(User user, String tableName, Headers headers, InputStream body) {
+    /** A body of up to this size is kept until its commit, so that it can be decoded without a cut round first. */
+    private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+    /** Returns the reply once the rows of {@code body} are committed. */
+    ObjectNode writeEvents(User user, String tableName, Headers headers, InputStream body) {
         long startNanos = System.nanoTime();
         if (!headers.containsKey("Content-Length") && !headers.containsKey("Transfer-Encoding")) {
             // The HTTP server takes the end of the stream for the end of the headers, so this may be a truncated
@@ -31,17 +40,18 @@ record EventsEndpoint(SessionServices services) {
                     SqlState.PROTOCOL_VIOLATION,
                     "the request has neither Content-Length nor Transfer-Encoding");
         }
-        InputFormat format = getFormat(headers);
-        String key = headers.getFirst("Idempotency-Key");
+        Upload upload = new Upload(
+                user, tableName, getFormat(headers), new WriteOptions("UTC", headers.getFirst("Idempotency-Key")));
         try {
-            Catalog catalog = readCatalog();
-            WriteOptions options = new WriteOptions("UTC", key, null, null, catalog.getVersion());
-            long rowCount = services.writeService()
-                    .execute(
-                            new WriteCommand.Load(findWritableTable(user, catalog, tableName, key), format, body),
-                            options);
+            CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
+                            && Longs.tryParse(length) instanceof Long byteCount
+                            && byteCount <= MAX_RETAINED_BYTES
+                    ? writeAtCachedCatalog(upload, new BufferedInputStream(body))
+                    : writeBody(upload, body, readFreshCatalog(), _ -> {});
+            long rowCount = outcome.rowCounts().getFirst();
             services.metrics().recordWrite(startNanos, rowCount);
-            return rowCount;
+            ObjectNode reply = JsonNodeFactory.instance.objectNode().put("rows", rowCount);
+            return outcome.isDuplicate() ? reply.put("duplicate", true) : reply;
         } catch (SonmarException e) {
             throw switch (e.getState()) {
                 case UNDEFINED_TABLE -> new HttpFailure(HttpURLConnection.HTTP_NOT_FOUND, e.getState(), e.getMessage());
@@ -52,23 +62,66 @@ record EventsEndpoint(SessionServices services) {
         }
     }
 
-    private Catalog readCatalog() {
+    private record Upload(User user, String tableName, InputFormat format, WriteOptions options) {}
+
+    /**
+     * The commit shard refuses a commit whose catalog is stale. Any other result of a stale catalog, which is an error or an empty
+     * write, needs a fresh cut to confirm it. If there was DDL, the body is decoded again.
+     */
+    private CommitOutcome writeAtCachedCatalog(Upload upload, BufferedInputStream body) {
+        body.mark(MAX_RETAINED_BYTES + 1);
+        Catalog cached = services.cutResolver().getCatalog();
+        Catalog fresh;
+        try {
+            CommitOutcome outcome = writeBody(upload, body, cached, catalog -> {
+                if (catalog.getContentVersion() != cached.getContentVersion()
+                        && !findWritableTable(upload, catalog).equals(findWritableTable(upload, cached))) {
+                    throw SqlState.SERIALIZATION_FAILURE.toException(
+                            "relation \"%s\" was changed before the write was applied", upload.tableName());
+                }
+            });
+            if (outcome.rowCounts().getFirst() == 0 && upload.options().idempotencyKey() == null) {
+                findWritableTable(upload, readFreshCatalog());
+            }
+            return outcome;
+        } catch (SonmarException e) {
+            // Class 5 reports the state of the cluster.
+            if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                    || e.getState().getCode().startsWith("5")) {
+                throw e;
+            }
+            fresh = readFreshCatalog();
+            if (fresh.getContentVersion() == cached.getContentVersion()) {
+                throw e;
+            }
+        }
+        try {
+            body.reset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return writeBody(upload, body, fresh, _ -> {});
+    }
+
+    private CommitOutcome writeBody(Upload upload, InputStream body, Catalog catalog, Consumer<Catalog> catalogCheck) {
+        try (WriteTransaction transaction = services.writeService().beginTransaction()) {
+            transaction.add(
+                    new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), body), upload.options());
+            transaction.setCatalogCheck(catalogCheck);
+            return transaction.commit(0);
+        }
+    }
+
+    private Catalog readFreshCatalog() {
         try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
             return cut.getCatalog();
         }
     }
 
-    /** The names in a retry denote the columns that they denoted in the first attempt of {@code key}. A unique key follows a column swap instead. */
-    private TableDefinition findWritableTable(User user, Catalog catalog, String name, @Nullable String key) {
-        TableDefinition table = catalog.getTable(name).definition();
-        services.getPermissions(user).checkPrivilege(table, Privilege.WRITE);
-        return FirstAttempt.findAttempt(services, catalog, table, key)
-                .filter(FirstAttempt::hasChangedColumnNames)
-                .map(FirstAttempt::target)
-                .filter(first -> key == null
-                        || !UniqueKeys.isUnique(key)
-                        || catalog.listReplacedColumns(first).isEmpty())
-                .orElse(table);
+    private TableDefinition findWritableTable(Upload upload, Catalog catalog) {
+        TableDefinition table = catalog.getTable(upload.tableName()).definition();
+        services.getPermissions(upload.user()).checkPrivilege(table, Privilege.WRITE);
+        return table;
     }
 
     private static InputFormat getFormat(Headers headers) {

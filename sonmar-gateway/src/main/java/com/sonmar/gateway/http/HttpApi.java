@@ -70,11 +70,11 @@ public final class HttpApi implements HttpHandler {
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {
             requireMethod(exchange, "POST");
-            long rowCount = eventsEndpoint.writeEvents(
-                    user, eventsPath.group(1), exchange.getRequestHeaders(), exchange.getRequestBody());
+
             return HttpReply.ofJson(
                     HttpURLConnection.HTTP_OK,
-                    JsonNodeFactory.instance.objectNode().put("rows", rowCount));
+                    eventsEndpoint.writeEvents(
+                            user, eventsPath.group(1), exchange.getRequestHeaders(), exchange.getRequestBody()));
         }
         if (isIcebergRequest(exchange)) {
             return icebergCatalog.serveRequest(user, exchange.getRequestMethod(), exchange.getRequestURI());

@@ -77,11 +77,7 @@ final class SimulatedGateway implements AutoCloseable {
                 MemoryPool.create(context.settings(), context.dataDirectory()),
                 context.settings());
         LogWriteService writeService = new LogWriteService(
-                log,
-                metadata.getCatalogStore(),
-                coordinator.getCutResolver(),
-                coordinator.getQueryRunner(),
-                context.settings());
+                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),

@@ -1,0 +1,74 @@
+package com.sonmar.ingest.append;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.ingest.format.RowReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+
+/** Reads the validated rows of one load, once it is admitted, and reserves the memory that its format's reader holds. */
+public final class LoadReader {
+    /** Input that yields no rows, such as empty lines, must not count towards the request's size without a bound. */
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    private final WriteCommand.Load load;
+    private final String timeZone;
+    private final WriteAdmission.Permit permit;
+    private final WriteMemoryPool.Reservation memory;
+    private long reservedBytes;
+    private long batchInputBytes;
+
+    public LoadReader(
+            WriteCommand.Load load, String timeZone, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
+        this.load = load;
+        this.timeZone = timeZone;
+        this.permit = permit;
+        this.memory = memory;
+    }
+
+    /** Passes the rows to {@code output}, and returns their count. */
+    public long produceRows(Consumer<InputRows> output) {
+        // The number of SQL connections bounds the queue of COPY statements, whose clients rarely retry.
+        permit.acquireCore(load.table().id(), !(load.format() instanceof InputFormat.Copy));
+        RowValidator validator = new RowValidator(load.table());
+        InputStream input = new AdmittedInput(
+                load.input(),
+                permit,
+                load.format() instanceof InputFormat.ArrowStream ? _ -> {} : this::reserveBatchMemory);
+        try (RowReader reader = RowReader.open(load.format(), input, load.table(), timeZone, this::reserveMemory)) {
+            for (InputRows rows = reader.readNext(); rows != null; rows = reader.readNext()) {
+                Futures.checkInterrupted();
+                batchInputBytes = 0;
+                output.accept(validator.validate(rows));
+            }
+        } catch (IOException e) {
+            Futures.checkInterrupted();
+            throw new SonmarException(
+                    SqlState.CONNECTION_FAILURE,
+                    "could not read the input after row " + validator.getRowCount() + ": " + e,
+                    e);
+        } finally {
+            permit.releaseCore();
+            memory.release(reservedBytes);
+        }
+        return validator.getRowCount();
+    }
+
+    /** The size of an unfinished batch is estimated by that of its input. The Arrow reader reserves its buffers itself. */
+    private void reserveBatchMemory(int inputBytes) {
+        batchInputBytes = Math.min(batchInputBytes + inputBytes, MAX_BATCH_BYTES);
+        if (batchInputBytes > reservedBytes) {
+            reserveMemory(batchInputBytes - reservedBytes);
+        }
+    }
+
+    private void reserveMemory(long byteCount) {
+        memory.reserve(byteCount);
+        reservedBytes += byteCount;
+    }
+}

@@ -1,0 +1,80 @@
+package com.sonmar.ingest.mutation;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.ingest.append.Part;
+import com.sonmar.ingest.append.PartBuilder;
+import com.sonmar.ingest.append.RowValidator;
+import com.sonmar.ingest.append.WriteMemoryPool;
+import com.sonmar.ingest.format.InputRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** An evaluated {@link KeyedStatement}. It keeps its cut, at which every later evaluation reads all but the target's rows. */
+public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadVersion readVersion, List<Part> parts)
+        implements BufferedWrite {
+    /** The memory of a statement's plan, for accounting. */
+    private static final long ESTIMATED_BYTES = 1024;
+
+    /** Evaluates {@code statement}, which reads {@code buffered} in place of their keys' stored rows. */
+    public static ConditionalWrite evaluateStatement(
+            KeyedStatement statement, CutEvaluator cut, BufferedRows buffered, WriteMemoryPool.Reservation memory) {
+        TableDefinition table = cut.getTable();
+        PartBuilder builder = cut.getServices().createPartBuilder(table, memory);
+        cut.checkTableLayout();
+        RowValidator validator = new RowValidator(table);
+        buffered.indexWrites(table);
+        statement.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
+        List<Part> parts = builder.finish();
+        memory.reserve(ESTIMATED_BYTES);
+        return new ConditionalWrite(statement, cut, ReadVersion.of(cut.getPinnedCut(), table), parts);
+    }
+
+    @Override
+    public TableDefinition getTable() {
+        return cut.getTable();
+    }
+
+    public long getRowCount() {
+        return parts.stream().mapToLong(Part::getRowCount).sum();
+    }
+
+    @Override
+    public List<Part> getParts() {
+        return parts;
+    }
+
+    /** Passes the validated changes of {@code keys} for the rows of {@code input} to {@code consumer}. */
+    void evaluateKeys(
+            List<RowKey> keys,
+            KeyedStatement.InputLookup input,
+            WriteMemoryPool.Reservation memory,
+            BiConsumer<RowKey, KeyChange> consumer) {
+        RowValidator validator = new RowValidator(getTable());
+        List<InputRows> changes = new ArrayList<>();
+        runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
+            memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
+            changes.add(validator.validate(rows));
+        }));
+        changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
+    }
+
+    /** Runs {@code reader}, which uses {@link #cut}. That may have expired while the transaction was idle. */
+    void runAtOwnCut(Runnable reader) {
+        try {
+            reader.run();
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            throw new SonmarException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access to table \"%s\": a statement must be evaluated again, but %s"
+                            .formatted(getTable().name(), e.getMessage()),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package com.sonmar.ingest.mutation;
+
+import com.sonmar.ingest.format.InputRows;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A write whose rows depend on the current rows of their keys: UPDATE, DELETE or ON CONFLICT. */
+public interface KeyedStatement {
+    /** The row of each key before a statement, or null if the key has none. */
+    interface InputLookup extends Function<RowKey, @Nullable RowReference> {}
+
+    /** Outputs at most one change for each key. {@code buffered} hides the rows that its keys have at the cut. */
+    void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output);
+
+    /**
+     * Outputs at most one change for each of {@code keys}, which are {@linkplain #findCandidateKeys candidates}, from the rows
+     * of {@code input}. Everything else is read at {@code cut}, which is the one of {@link #evaluateAll}.
+     */
+    void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output);
+
+    /** Returns, after {@link #evaluateAll}, the only keys that the statement can change, or null if it can change any. */
+    @Nullable
+    Set<RowKey> findCandidateKeys();
+
+    /** Returns whether {@link #evaluateKeys} is a function of the visible columns of its input rows, and needs no pinned cut. */
+    boolean readsOnlyOwnRows();
+
+    /** Returns whether the input rows of {@link #evaluateKeys} must end with {@link CutEvaluator#HIDDEN_COLUMNS}. */
+    boolean readsHiddenColumns();
+}

@@ -1,0 +1,152 @@
+package com.sonmar.ingest.mutation;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.GivenRows;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.append.Part;
+import com.sonmar.log.entry.RowChanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the rows that a scan would read after a transaction's commit. The plan streams the buffered parts, so only its operators
+ * need memory, and those spill. A buffered row's {@code _offset} is an estimate: it follows the highest one that its bucket shows.
+ */
+public final class OverlaidScan {
+    private static final long MERGED_BYTES = 256 << 10;
+
+    private final PlanNode.Scan scan;
+    private final TableDefinition table;
+    private final List<Part> parts;
+
+    /** The scan's columns, and then the others of the primary key. */
+    private final PlanNode.Scan keyedScan;
+
+    private final Map<Integer, Long> lastOffsetsByBucket = new HashMap<>();
+
+    private OverlaidScan(PlanNode.Scan scan, List<Part> parts) {
+        this.scan = scan;
+        table = scan.table();
+        this.parts = parts;
+        keyedScan = TargetScan.addKeyColumns(scan);
+    }
+
+    /** {@code parts} has the table's buffered rows in order. */
+    public static PlanNode createPlan(PlanNode.Scan scan, List<Part> parts, CutEvaluator cut) {
+        OverlaidScan overlaid = new OverlaidScan(scan, parts);
+        if (scan.columns().contains(HiddenColumn.OFFSET.getIndex())) {
+            overlaid.readLastOffsets(cut);
+        }
+        return overlaid.createUnion();
+    }
+
+    private void readLastOffsets(CutEvaluator cut) {
+        PlanNode hidden = new PlanNode.Scan(table, CutEvaluator.HIDDEN_COLUMNS);
+        cut.runPlan(createMaximumOfLastColumn(hidden, Plans.getColumns(hidden).subList(0, 1)), batch -> {
+            for (int row = 0; row < batch.rowCount(); row++) {
+                if (batch.getColumn(0).getObject(row) instanceof Long bucket
+                        && batch.getColumn(1).getObject(row) instanceof Long offset) {
+                    lastOffsetsByBucket.put(bucket.intValue(), offset);
+                }
+            }
+        });
+    }
+
+    private PlanNode createUnion() {
+        List<DataType> types = new ArrayList<>(keyedScan.getOutputTypes());
+        types.addAll(List.of(DataType.BOOLEAN, DataType.BIGINT));
+        long changeCount = 0;
+        for (Part part : parts) {
+            changeCount += part.getRowCount();
+        }
+        PlanNode changes = GivenRows.createLeaf(ChangeStream::new, types, changeCount);
+        List<Expression> outputs = Plans.getColumns(scan);
+        if (!table.isKeyed()) {
+            return new PlanNode.UnionAll(List.of(scan, new PlanNode.Project(changes, outputs)));
+        }
+        List<Expression> columns = Plans.getColumns(changes);
+        List<Expression> keys = table.primaryKey().stream()
+                .map(column -> columns.get(keyedScan.columns().indexOf(column)))
+                .toList();
+        PlanNode lastChanges = createMaximumOfLastColumn(changes, keys);
+        PlanNode rows = new PlanNode.Join(
+                JoinType.SEMI,
+                new PlanNode.Filter(changes, Expressions.not(columns.get(columns.size() - 2))),
+                new PlanNode.Project(
+                        lastChanges, List.of(Plans.getColumns(lastChanges).getLast())),
+                Expressions.compare(
+                        "=", columns.getLast(), new Expression.ColumnReference(columns.size(), DataType.BIGINT)));
+        return new PlanNode.UnionAll(List.of(
+                TargetScan.omitKeys(scan, new PlanNode.Project(changes, keys)), new PlanNode.Project(rows, outputs)));
+    }
+
+    private static PlanNode createMaximumOfLastColumn(PlanNode input, List<Expression> groupKeys) {
+        return new PlanNode.Aggregate(
+                input,
+                groupKeys,
+                List.of(new AggregateCall(
+                        "max", List.of(Plans.getColumns(input).getLast()), false, null, DataType.BIGINT)));
+    }
+
+    /** Outputs, for each change, the columns of {@code keyedScan}, whether it is a delete, and its index. */
+    private final class ChangeStream implements BatchStream {
+        private final Iterator<Part> remainingParts = parts.iterator();
+        private final Map<Integer, Long> offsetsByBucket = new HashMap<>(lastOffsetsByBucket);
+        private long nextIndex;
+
+        @Override
+        public @Nullable Batch readNext() {
+            List<RowChanges> merged = new ArrayList<>();
+            for (long byteCount = 0; byteCount < MERGED_BYTES && remainingParts.hasNext(); ) {
+                merged.add(remainingParts.next().getChanges(table));
+                byteCount += merged.getLast().rows().getSizeInBytes();
+            }
+            if (merged.isEmpty()) {
+                return null;
+            }
+            RowChanges changes = RowChanges.concatenate(table.getColumnTypes(), merged);
+            int rowCount = changes.getRowCount();
+            List<Vector> columns = new ArrayList<>();
+            for (int column : keyedScan.columns()) {
+                columns.add(
+                        column < 0
+                                ? createHiddenColumn(HiddenColumn.forIndex(column), changes.buckets())
+                                : changes.rows().getColumn(column));
+            }
+            columns.add(LongVector.of(IntStream.range(0, rowCount)
+                    .mapToLong(row -> changes.isDelete(row) ? 1 : 0)
+                    .toArray()));
+            Batch batch = Batches.appendRowNumbers(new Batch(columns, rowCount), nextIndex);
+            nextIndex += rowCount;
+            return batch;
+        }
+
+        private Vector createHiddenColumn(HiddenColumn column, int[] buckets) {
+            return LongVector.of(Arrays.stream(buckets)
+                    .mapToLong(bucket -> switch (column) {
+                        case BUCKET -> bucket;
+                        case OFFSET -> offsetsByBucket.merge(bucket, 0L, (last, _) -> last + 1);
+                        case ROW_IDENTITY -> throw new IllegalArgumentException("a statement cannot read " + column);
+                    })
+                    .toArray());
+        }
+    }
+}

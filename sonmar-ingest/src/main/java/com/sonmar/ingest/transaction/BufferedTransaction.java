@@ -1,0 +1,305 @@
+package com.sonmar.ingest.transaction;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.ingest.append.PartBuilder;
+import com.sonmar.ingest.append.WriteAdmission;
+import com.sonmar.ingest.append.WriteMemoryPool;
+import com.sonmar.ingest.mutation.ConditionalWrite;
+import com.sonmar.ingest.mutation.CutEvaluator;
+import com.sonmar.ingest.mutation.PendingTables;
+import com.sonmar.ingest.mutation.RowListEvaluator;
+import com.sonmar.ingest.mutation.StatementCombiner;
+import com.sonmar.ingest.mutation.StatementRows;
+import com.sonmar.log.CommitCondition;
+import com.sonmar.log.LogRegister;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.union.Cut;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates and validates each command when it is added, and commits the resulting parts. Each write or declaration is one step. */
+final class BufferedTransaction implements WriteTransaction {
+    /** The errors of invalid input, which a retry can get although its first attempt has committed: after ALTER TABLE. */
+    private static final Pattern INPUT_ERROR_CODES = Pattern.compile("(22|23|42|0A).*");
+
+    private final WriteContext context;
+    private final StatementCombiner combiner;
+    private final WriteAdmission.Permit permit;
+    private final WriteBuffer buffer;
+    private final StatementHistory history;
+    private final CommitTerms terms = new CommitTerms();
+    private final RowListEvaluator rowLists = new RowListEvaluator();
+    /** By step index, the cuts at which a replay may read tables. */
+    private final NavigableMap<Integer, CutEvaluator> statementCuts = new TreeMap<>();
+
+    private int stepCount;
+    private boolean isUsable = true;
+    private boolean forbidsReplay;
+    /** Whether a statement has read the transaction's cut for more than the rows that it changes. */
+    private boolean dependsOnTransactionCut;
+
+    private @Nullable CutEvaluator lastCut;
+
+    BufferedTransaction(
+            WriteContext context,
+            StatementCombiner combiner,
+            WriteAdmission.Permit permit,
+            WriteMemoryPool.Reservation memory) {
+        this.context = context;
+        this.combiner = combiner;
+        this.permit = permit;
+        buffer = new WriteBuffer(context.services(), memory);
+        history = new StatementHistory(context.getLog());
+    }
+
+    @Override
+    public long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut) {
+        checkState(isUsable, "the transaction has failed or ended");
+        isUsable = false;
+        IdempotencyKey key = null;
+        if (options.idempotencyKey() instanceof String clientKey) {
+            key = new IdempotencyKey(
+                    stepCount, clientKey, command.table(), command.loadsRows() ? options.precedingDelete() : null);
+            history.addKey(key);
+        }
+        CutEvaluator cut = new CutEvaluator(
+                context.services(), command.table(), buffer.getPendingTables(), options, rowLists, transactionCut);
+        dependsOnTransactionCut |=
+                transactionCut != null && !command.listSourceTables().isEmpty();
+        try {
+            history.addWrite(
+                    switch (command) {
+                        case WriteCommand.Rows rows -> addValidatedRows(rows);
+                        case WriteCommand.Load _ -> addConstantRows(command, options, key, cut);
+                        case WriteCommand.Insert insert
+                        when CutEvaluator.isConstant(insert.source())
+                                && StatementRows.createKeyedStatement(insert, forbidsReplay, buffer.getMemory())
+                                        == null -> addConstantRows(command, options, key, cut);
+                        default -> addStatement(command, options, key, cut);
+                    });
+        } finally {
+
+            if (!statementCuts.containsKey(stepCount)) {
+                cut.close();
+            }
+        }
+        lastCut = cut;
+        stepCount++;
+        isUsable = true;
+        return history.getWrites().getLast().rowCount();
+    }
+
+    @Override
+    public Cut getLastReadCut() {
+        return requireNonNull(lastCut).getCut();
+    }
+
+    @Override
+    public PlanNode overlayPlan(PlanNode plan, PinnedCut cut) {
+        PendingTables pendingTables = buffer.getPendingTables();
+        if (history.lookUpKeys()) {
+            return StatementRows.replaceScans(plan, scan -> pendingTables.adaptScanOfRetry(scan, cut.getCatalog()));
+        }
+        PlanNode overlaid = StatementRows.replaceScans(
+                plan,
+                scan -> buffer.overlayScan(
+                        scan,
+                        stepCount,
+                        CutEvaluator.createReader(context.services(), scan.table(), pendingTables, () -> cut)));
+        return StatementRows.replaceScans(overlaid, scan -> pendingTables.adaptScan(scan, cut.getCatalog()));
+    }
+
+    @Override
+    public boolean hasChanges(long tableId) {
+        return buffer.hasWrites(tableId) || buffer.getPendingTables().contains(tableId);
+    }
+
+    @Override
+    public void createTable(TableDefinition table) {
+        clearTable(table);
+    }
+
+    @Override
+    public void clearTable(TableDefinition table) {
+        buffer.emptyTable(stepCount++, table.id());
+    }
+
+    @Override
+    public void alterTable(TableDefinition table) {
+        buffer.alterTable(stepCount++, table.id());
+    }
+
+    @Override
+    public void addSchemaStatement(HashCode digest) {
+        history.addSchemaStatement(stepCount++, digest);
+    }
+
+    @Override
+    public void setConditions(Supplier<List<CommitCondition>> createConditions) {
+        terms.conditionSource = createConditions;
+    }
+
+    @Override
+    public void forbidReplay() {
+        forbidsReplay = true;
+    }
+
+    @Override
+    public void addRegister(LogRegister register) {
+        terms.registers.add(register);
+    }
+
+    @Override
+    public void setCatalogCheck(Consumer<Catalog> check) {
+        terms.catalogCheck = check;
+    }
+
+    @Override
+    public void setSchemaChange(Function<Catalog, List<CatalogEdit>> createEdits) {
+        terms.editSource = createEdits;
+        history.markSchemaChange();
+    }
+
+    @Override
+    public void releaseCuts() {
+        statementCuts.values().forEach(CutEvaluator::close);
+    }
+
+    @Override
+    public int createSavepoint() {
+        buffer.createSavepoint(stepCount);
+        return stepCount;
+    }
+
+    @Override
+    public void rollBackTo(int savepoint) {
+        buffer.rollBackTo(savepoint);
+        history.rollBackTo(savepoint);
+        statementCuts.tailMap(savepoint).values().forEach(CutEvaluator::close);
+        statementCuts.tailMap(savepoint).clear();
+        stepCount = savepoint;
+        isUsable = true;
+    }
+
+    @Override
+    public CommitOutcome commit(int reportedWriteCount) {
+        checkState(isUsable, "the transaction has failed or ended");
+        isUsable = false;
+        boolean isReplayForbidden = forbidsReplay
+                || (dependsOnTransactionCut
+                        && (reportedWriteCount > 0 || history.getWrites().size() > 1));
+        return new TransactionCommit(context, combiner, buffer, history, terms)
+                .commitWrites(permit, reportedWriteCount, isReplayForbidden);
+    }
+
+    @Override
+    public void close() {
+        isUsable = false;
+        releaseCuts();
+        statementCuts.clear();
+        buffer.close();
+        permit.close();
+    }
+
+    private StatementHistory.Write addValidatedRows(WriteCommand.Rows command) {
+        PartBuilder builder =
+                context.services().createPartBuilder(command.table(), WriteMemoryPool.createUnlimitedReservation());
+        buffer.addRows(stepCount, command.table(), builder);
+        command.batches().forEach(builder::add);
+        long rowCount = command.batches().stream()
+                .mapToLong(batch -> batch.rows().rowCount())
+                .sum();
+        return createWrite(rowCount, WriteDigest.of(rowCount), false);
+    }
+
+    /** A retry has the same row count, so only a failure needs a lookup of the key. */
+    private StatementHistory.Write addConstantRows(
+            WriteCommand command, WriteOptions options, @Nullable IdempotencyKey key, CutEvaluator cut) {
+        TableDefinition table = command.table();
+        LegacyWrite legacy = key == null ? null : LegacyWrite.findWrite(context.getLog(), key);
+        PartBuilder builder;
+        if (legacy == null) {
+            builder = buffer.openRows(stepCount, table);
+        } else {
+            builder = context.services().createPartBuilder(table, legacy.getRoutingSeed(), buffer.getMemory());
+            buffer.addRows(stepCount, table, builder);
+        }
+        ConstantRows rows = new ConstantRows(command, options);
+        long rowCount;
+        try {
+            rowCount = rows.readRows(builder, cut, permit, buffer.getMemory());
+        } catch (SonmarException e) {
+            if (key == null
+                    || !INPUT_ERROR_CODES.matcher(e.getState().getCode()).matches()
+                    || (legacy == null && !history.lookUpKeys())) {
+                throw e;
+            }
+            rows.skipRemainingInput();
+            OptionalLong recordedCount = legacy == null
+                    ? history.findRecordedRowCount(rows.getDigest(key))
+                    : legacy.findRowCount(rows.findRequestDigest(), null);
+            return createWrite(recordedCount.orElseThrow(() -> e), rows.getDigest(key), legacy != null);
+        }
+        OptionalLong legacyCount =
+                legacy == null ? OptionalLong.empty() : legacy.findRowCount(rows.findRequestDigest(), builder.finish());
+        return createWrite(legacyCount.orElse(rowCount), rows.getDigest(key), legacyCount.isPresent());
+    }
+
+    /** A retry is not evaluated, since at a later cut it could fail or report another row count. */
+    private StatementHistory.Write addStatement(
+            WriteCommand command, WriteOptions options, @Nullable IdempotencyKey key, CutEvaluator cut) {
+        HashCode statementDigest = options.statementDigest() == null
+                ? Hashing.sha256().hashBytes(MessageCodec.encode(command))
+                : options.statementDigest().get();
+        WriteDigest digest = WriteDigest.of(statementDigest.asLong());
+        history.lookUpKeys(cut::getCut);
+        LegacyWrite legacy = key == null ? null : LegacyWrite.findWrite(context.getLog(), key);
+        OptionalLong legacyCount = legacy == null ? OptionalLong.empty() : legacy.findRowCount(statementDigest, null);
+        OptionalLong recordedCount = legacyCount.isPresent() ? legacyCount : history.findRecordedRowCount(digest);
+        if (recordedCount.isPresent()) {
+            cut.getCut();
+            return createWrite(recordedCount.getAsLong(), digest, legacyCount.isPresent());
+        }
+        WriteCommand overlaid = StatementRows.replaceSourceScans(
+                StatementRows.bindNonce(command), scan -> buffer.overlayScan(scan, stepCount, cut));
+        ConditionalWrite write = buffer.addKeyedStatement(stepCount, overlaid, cut, forbidsReplay);
+        if (write == null) {
+            PartBuilder builder = buffer.openRows(stepCount, command.table());
+            return createWrite(
+                    StatementRows.evaluateInsert((WriteCommand.Insert) overlaid, cut, buffer.getMemory(), builder::add),
+                    digest,
+                    false);
+        }
+        statementCuts.put(stepCount, cut);
+        if (write.statement().readsOnlyOwnRows()) {
+            // Its replay runs no plan at this cut.
+            cut.close();
+        }
+        return createWrite(write.getRowCount(), digest, false);
+    }
+
+    private StatementHistory.Write createWrite(long rowCount, WriteDigest digest, boolean isLegacyDuplicate) {
+        return new StatementHistory.Write(stepCount, rowCount, digest, isLegacyDuplicate);
+    }
+}

@@ -1,0 +1,242 @@
+package com.sonmar.ingest.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.log.LogClient;
+import com.sonmar.metadata.Catalog;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements of a transaction and its idempotency keys, each of which names the whole transaction. A key is looked up only if a
+ * result depends on it; otherwise the commit finds it.
+ */
+final class StatementHistory {
+    private final LogClient log;
+    private final List<Write> writes = new ArrayList<>();
+    private final NavigableMap<Integer, HashCode> schemaStatements = new TreeMap<>();
+    private final List<IdempotencyKey> keys = new ArrayList<>();
+    /** The number of first {@code keys} that were looked up. */
+    private int checkedKeyCount;
+
+    private boolean hasSchemaChange;
+    private @Nullable FirstAttempt firstAttempt;
+
+    /** @param isLegacyDuplicate whether a release without a commit shard has stored it */
+    record Write(int stepIndex, long rowCount, WriteDigest digest, boolean isLegacyDuplicate) {}
+
+    private record FirstAttempt(IdempotencyKey key, RecordedOutcome outcome) {}
+
+    StatementHistory(LogClient log) {
+        this.log = log;
+    }
+
+    List<Write> getWrites() {
+        return writes;
+    }
+
+    boolean hasKeys() {
+        return !keys.isEmpty();
+    }
+
+    void addWrite(Write write) {
+        writes.add(write);
+    }
+
+    void addSchemaStatement(int stepIndex, HashCode digest) {
+        schemaStatements.put(stepIndex, digest);
+        checkedKeyCount = 0;
+    }
+
+    void markSchemaChange() {
+        hasSchemaChange = true;
+        checkedKeyCount = 0;
+    }
+
+    void addKey(IdempotencyKey key) {
+        keys.add(key);
+    }
+
+    void rollBackTo(int savepoint) {
+        while (!writes.isEmpty() && writes.getLast().stepIndex() >= savepoint) {
+            writes.removeLast();
+        }
+        while (!keys.isEmpty() && keys.getLast().stepIndex() >= savepoint) {
+            keys.removeLast();
+        }
+        schemaStatements.tailMap(savepoint).clear();
+        checkedKeyCount = Math.min(checkedKeyCount, keys.size());
+        if (firstAttempt != null && firstAttempt.key().stepIndex() >= savepoint) {
+            firstAttempt = null;
+        }
+    }
+
+    /** Returns whether one of the keys has committed. {@code concurrentWork} runs during the lookup, if one is necessary. */
+    boolean lookUpKeys(Runnable concurrentWork) {
+        if (firstAttempt == null && checkedKeyCount < keys.size()) {
+            CompletableFuture<Map<String, byte[]>> lookup =
+                    log.findOutcomes(keys.subList(checkedKeyCount, keys.size()).stream()
+                            .flatMap(key -> listLogKeys(key).stream())
+                            .toList());
+            concurrentWork.run();
+            recordKnownOutcomes(Futures.getResult(lookup));
+            checkedKeyCount = keys.size();
+        }
+        return firstAttempt != null;
+    }
+
+    boolean lookUpKeys() {
+        return lookUpKeys(() -> {});
+    }
+
+    /** Like {@link #lookUpKeys()}, and also finds an attempt that has committed since the last lookup. */
+    boolean lookUpAllKeys() {
+        checkedKeyCount = 0;
+        return lookUpKeys();
+    }
+
+    /** {@code outcomesByKey} may also have other transactions' keys. */
+    void recordKnownOutcomes(Map<String, byte[]> outcomesByKey) {
+        for (IdempotencyKey key : keys) {
+            for (String logKey : listLogKeys(key)) {
+                if (firstAttempt == null && outcomesByKey.get(logKey) instanceof byte[] outcome) {
+                    firstAttempt = new FirstAttempt(key, RecordedOutcome.decode(outcome));
+                }
+            }
+        }
+    }
+
+    boolean isKnownRetry() {
+        return firstAttempt != null;
+    }
+
+    /** Returns the first attempt's row count of the next write, if that is known and had {@code digest}. */
+    OptionalLong findRecordedRowCount(WriteDigest digest) {
+        List<RecordedOutcome.Write> recorded =
+                firstAttempt == null ? List.of() : firstAttempt.outcome().writes();
+        return writes.size() < recorded.size() && recorded.get(writes.size()).requestDigest() == (int) digest.request()
+                ? OptionalLong.of(recorded.get(writes.size()).rowCount())
+                : OptionalLong.empty();
+    }
+
+    /** Throws if two writes have one key. Either could be a retry of the other. */
+    void checkDistinctKeys() {
+        Set<String> scopedKeys = new HashSet<>();
+        for (IdempotencyKey key : keys) {
+            if (!scopedKeys.add(key.getScopedKey())) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "idempotency key \"%s\" is used for two writes to table \"%s\" in one transaction",
+                        key.clientKey(), key.table().name());
+            }
+        }
+    }
+
+    /** Returns the outcome to record under each log key. */
+    Map<String, byte[]> encodeOutcomes(long contentVersion, List<Long> tableIds, List<Long> rowCounts) {
+        WriteDigest digest = computeDigest();
+        List<RecordedOutcome.Write> recordedWrites = IntStream.range(0, writes.size())
+                .mapToObj(index -> new RecordedOutcome.Write(
+                        (int) writes.get(index).digest().request(), rowCounts.get(index)))
+                .toList();
+        Map<String, byte[]> outcomesByKey = new LinkedHashMap<>();
+        for (IdempotencyKey key : keys) {
+            byte[] outcome = outcomesByKey.isEmpty()
+                    ? new RecordedOutcome(digest, contentVersion, tableIds, recordedWrites, listDeletes()).encode()
+                    : new RecordedOutcome(digest, contentVersion, List.of(), List.of(), List.of()).encode();
+            listLogKeys(key).forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
+        }
+        return outcomesByKey;
+    }
+
+    /** Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone. */
+    CommitOutcome getRecordedOutcome(Catalog freshCatalog) {
+        IdempotencyKey key = requireNonNull(firstAttempt).key();
+        RecordedOutcome outcome = firstAttempt.outcome();
+        if (!outcome.digest().matches(computeDigest()) || outcome.writes().size() != writes.size()) {
+            throw key.createReuseError();
+        }
+        if (!keys.stream().allMatch(IdempotencyKey::isUnique)) {
+            checkRowsNotRemoved(key, outcome, freshCatalog);
+        }
+        return new CommitOutcome(
+                outcome.writes().stream().map(RecordedOutcome.Write::rowCount).toList(), key.clientKey());
+    }
+
+    /** Returns the outcome if an earlier release has stored a write. It did not record what else that transaction had applied. */
+    @Nullable
+    CommitOutcome findLegacyOutcome() {
+        if (keys.isEmpty() || writes.stream().noneMatch(Write::isLegacyDuplicate)) {
+            return null;
+        }
+        if (hasSchemaChange || !writes.stream().allMatch(Write::isLegacyDuplicate)) {
+            throw LegacyWrite.createUnknownOutcomeError(
+                    keys.getFirst(),
+                    "has stored a write with a key, but perhaps not the transaction's other statements");
+        }
+        return new CommitOutcome(
+                writes.stream().map(Write::rowCount).toList(), keys.getFirst().clientKey());
+    }
+
+    private void checkRowsNotRemoved(IdempotencyKey key, RecordedOutcome outcome, Catalog freshCatalog) {
+        for (long tableId : outcome.tableIds()) {
+            TableDefinition table = freshCatalog
+                    .findTable(tableId)
+                    .orElseThrow(() -> key.createRemovedRowsError("a table that it wrote was dropped since"))
+                    .definition();
+            if (table.truncateVersion() > outcome.contentVersion()) {
+                throw key.createRemovedRowsError("table \"%s\" was truncated since".formatted(table.name()));
+            }
+        }
+        for (RecordedOutcome.Delete delete : listDeletes()) {
+            if (!outcome.tableIds().isEmpty()
+                    && outcome.deletes().stream()
+                            .anyMatch(first ->
+                                    first.digest() == delete.digest() && first.executionId() != delete.executionId())) {
+                throw key.createRemovedRowsError("this session has repeated the DELETE before it");
+            }
+        }
+    }
+
+    private List<RecordedOutcome.Delete> listDeletes() {
+        return keys.stream()
+                .map(IdempotencyKey::precedingDelete)
+                .filter(Objects::nonNull)
+                .map(delete -> new RecordedOutcome.Delete(delete.digest().asLong(), delete.executionId()))
+                .distinct()
+                .toList();
+    }
+
+    private List<String> listLogKeys(IdempotencyKey key) {
+        return key.listLogKeys(hasSchemaChange || !schemaStatements.isEmpty());
+    }
+
+    private WriteDigest computeDigest() {
+        WriteDigest digest = WriteDigest.EMPTY;
+        for (Write write : writes) {
+            digest = digest.append(write.digest());
+        }
+        for (HashCode statement : schemaStatements.values()) {
+            digest = digest.append(WriteDigest.of(statement.asLong()));
+        }
+        for (IdempotencyKey key : keys) {
+            digest = digest.appendText(key.clientKey());
+        }
+        return digest;
+    }
+}
