@@ -61,7 +61,8 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
         try (Stream<Path> paths = Files.walk(directory.resolve("data"))) {
             return Stream.concat(
                             Stream.of("cluster.json"),
-                            paths.filter(Files::isRegularFile)
+                            paths.filter(file -> Files.isRegularFile(file)
+                                            && !file.toString().contains("/native/"))
                                     .map(file -> directory.relativize(file).toString()))
                     .toList();
         }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class StoredClusterTest {
     private static final String VERSION_2_RANDOM_VALUE = "0.8319116164606906";
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void readsAndExtendsStoredCluster(int version, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
         StoredCluster.extractFixture(version, directory);
@@ -45,6 +46,10 @@ class StoredClusterTest {
                         .isEqualTo(VERSION_2_RANDOM_VALUE);
             }
             retryStoredWrites(client);
+            if (version >= 3) {
+                client.execute("SET sonmar.idempotency_key = 'updated'");
+                assertThat(client.execute(StoredClusterWriter.UPDATE_ORDERS)).isEqualTo(20);
+            }
             assertContent(client, "870 870");
             assertThat(client.queryValue("SELECT obj_description('orders'::regclass)"))
                     .isEqualTo("One row for each order");
@@ -61,7 +66,7 @@ class StoredClusterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false", "3, true"})
     void restoresStoredBackup(
             int version, boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
@@ -89,7 +94,36 @@ class StoredClusterTest {
                     assertContentOfSavedCut(client);
                     client.execute("SET sonmar.cut = 'month_end'");
                     assertContentOfSavedCut(client);
+                    client.execute("RESET sonmar.cut");
                 }
+                client.execute("INSERT INTO orders VALUES (2000, 1); CALL sonmar.backup()");
+                assertThat(client.queryValue("SELECT total FROM orders WHERE id = 2000"))
+                        .isEqualTo("1");
+            }
+        }
+    }
+
+    /** The bucket still has the earlier release's backup, and the disks have entries of both releases. */
+    @Test
+    void restoresAnUpgradedClusterBeforeItsFirstBackup(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException, SQLException {
+        StoredCluster.extractFixture(3, directory);
+        try (StoredCluster cluster = StoredCluster.start(directory, "1h")) {
+            cluster.processes().killNode("tiering-1");
+            try (SqlClient client = cluster.openClient("sonmar")) {
+                client.execute(
+                        "BEGIN; CREATE TABLE added AS SELECT 1 AS id; INSERT INTO orders VALUES (500, 11), (1000, 100); COMMIT");
+            }
+
+            RestoreSteps steps = new RestoreSteps(directory, cluster.processes());
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+            assertThat(steps.runRestore()).contains("No acknowledged write is lost", "Restored 3 tables");
+            steps.startRemainingNodes();
+
+            try (SqlClient client = cluster.openClient("sonmar")) {
+                retryStoredWrites(client);
+                assertContent(client, "871 980");
+                assertThat(client.queryValue("TABLE added")).isEqualTo("1");
             }
         }
     }

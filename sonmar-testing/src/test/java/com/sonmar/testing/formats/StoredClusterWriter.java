@@ -22,6 +22,8 @@ class StoredClusterWriter {
 
     static final String INSERT_EVENTS = "INSERT INTO events SELECT * FROM expected_events WHERE id BETWEEN %d AND %d";
 
+    static final String UPDATE_ORDERS = "UPDATE orders SET total = 5, note = 'logged' WHERE id BETWEEN 11 AND 30";
+
     @Test
     void writeFixture(@TempDir Path directory) throws IOException, SQLException {
         try (StoredCluster cluster = StoredCluster.start(directory, "300ms");
@@ -70,7 +72,8 @@ class StoredClusterWriter {
                     "SET sonmar.idempotency_key = 'logged'",
                     INSERT_EVENTS.formatted(2501, 3000),
                     "DELETE FROM orders WHERE id > 900",
-                    "UPDATE orders SET total = 5, note = 'logged' WHERE id BETWEEN 11 AND 30");
+                    "SET sonmar.idempotency_key = 'updated'",
+                    UPDATE_ORDERS);
         }
         Files.deleteIfExists(OUTPUT_FILE);
         try (FileSystem zip = FileSystems.newFileSystem(OUTPUT_FILE, Map.of("create", true))) {

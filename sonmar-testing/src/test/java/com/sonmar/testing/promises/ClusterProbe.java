@@ -88,7 +88,7 @@ final class ClusterProbe implements AutoCloseable {
 
     boolean hasBackup(long minVersion) {
         return listBackupObjects().stream()
-                .map(location -> Longs.tryParse(location.substring(location.lastIndexOf('/') + 1)))
+                .map(location -> Longs.tryParse(location.replaceAll(".*/(\\d+)-\\d+$", "$1")))
                 .anyMatch(version -> version != null && version >= minVersion);
     }
 
@@ -108,8 +108,15 @@ final class ClusterProbe implements AutoCloseable {
         }
     }
 
+    /** Returns whether every shard is trimmed up to {@code positions}. */
+    boolean isTrimmedTo(List<Long> positions) {
+        return IntStream.range(0, positions.size())
+                .allMatch(shard -> log.readTrimPosition(shard).join() >= positions.get(shard));
+    }
+
+    /** Returns the records of the data shards, and then that of the commit shard. */
     List<ShardRecord> listShardRecords() {
-        return IntStream.range(0, log.getShardCount())
+        return IntStream.rangeClosed(0, log.getShardCount())
                 .mapToObj(shard -> ShardRecord.decode(
                         metadata.getEpochStore().read(shard).join().data()))
                 .toList();

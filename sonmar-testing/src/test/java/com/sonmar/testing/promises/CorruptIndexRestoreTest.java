@@ -15,7 +15,7 @@ class CorruptIndexRestoreTest {
     @Test
     void disksReplaceCorruptIndexes() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            corruptIndexes(cluster, "/index");
+            corruptIndexes(cluster, "/index/");
             RestoreSteps steps = new RestoreSteps(cluster);
             steps.replaceMetadata("log-1", "log-2", "log-3");
 
@@ -29,13 +29,13 @@ class CorruptIndexRestoreTest {
     @Test
     void restoreWithoutDisksNamesTheCorruptIndex() throws Exception {
         try (TestCluster cluster = startCluster()) {
-            List<String> locations = corruptIndexes(cluster, "/index-");
+            List<String> locations = corruptIndexes(cluster, "/index/1-");
             RestoreSteps steps = new RestoreSteps(cluster);
             steps.replaceMetadata();
 
             assertThat(steps.runRestore()).contains("--allow-data-loss").contains(locations);
             assertThat(steps.runRestore("--allow-data-loss"))
-                    .contains("Restored 1 tables")
+                    .contains("Restored 1 tables", "Dropped the saved cut both")
                     .contains(locations);
 
             steps.startRemainingNodes();
@@ -50,8 +50,8 @@ class CorruptIndexRestoreTest {
     }
 
     /**
-     * Stores row 1 in a segment under {@code index/} and row 2 in one under {@code index-VERSION/}. Then it corrupts the
-     * objects whose location contains {@code infix}, and returns their locations.
+     * Stores rows 1 and 2 in one segment each. Then it corrupts the objects whose
+     * location contains {@code infix}, and returns their locations.
      */
     private static List<String> corruptIndexes(TestCluster cluster, String infix) throws SQLException {
         cluster.execute(
@@ -60,7 +60,8 @@ class CorruptIndexRestoreTest {
                 "INSERT INTO former VALUES (1)",
                 "CALL sonmar.backup()",
                 "INSERT INTO former VALUES (2)",
-                "ALTER TABLE former RENAME TO orders");
+                "ALTER TABLE former RENAME TO orders",
+                "CALL sonmar.save_cut('both', sonmar.current_cut())");
         try (ClusterProbe probe = new ClusterProbe(cluster)) {
             long version = probe.readCatalog().getVersion();
             await().atMost(Duration.ofMinutes(1)).until(() -> probe.hasBackup(version));
@@ -68,7 +69,7 @@ class CorruptIndexRestoreTest {
             List<String> locations = probe.listObjects().stream()
                     .filter(location -> location.contains("/log/0" + infix))
                     .toList();
-            assertThat(locations).anyMatch(location -> location.contains("/index-"));
+            assertThat(locations).anyMatch(location -> location.contains("/index/1-"));
             locations.forEach(location -> probe.getStore().write(location, new byte[100]));
             return locations;
         }

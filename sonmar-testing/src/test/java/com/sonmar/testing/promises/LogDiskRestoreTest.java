@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Sets;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.SqlClient;
@@ -128,6 +130,44 @@ class LogDiskRestoreTest {
             cluster.execute("CALL sonmar.tier('events')");
             assertThat(queryIds(cluster))
                     .isEqualTo(LongStream.rangeClosed(0, lastId.get()).boxed().toList());
+        }
+    }
+
+    /** The one disk has the commit records, and the parts of only some shards. */
+    @Test
+    void restoreStopsBeforeTheFirstCommitWithAMissingPart() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.LOG, 5)
+                .putSetting("log.shards", "5")
+                .putSetting("tiering.expiry-interval", "1h")
+                .putSetting("tiering.offload-interval", "1h"))) {
+            cluster.execute(
+                    "CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint)",
+                    "INSERT INTO orders SELECT id, 1 FROM generate_series(1, 1000) AS id",
+                    "CALL sonmar.backup()",
+                    "CREATE TABLE earlier (id bigint)",
+                    "UPDATE orders SET amount = 2",
+                    "DROP TABLE earlier");
+            String nodeName;
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                List<ShardRecord> records = probe.listShardRecords();
+                nodeName = records.getLast().epoch().replicas().stream()
+                        .map(Replica::name)
+                        .filter(name -> !records.stream().allMatch(record -> record.hasHolder(name)))
+                        .findFirst()
+                        .orElseThrow();
+            }
+            // The restart returns once the node has every entry of its shards.
+            cluster.restartNode(nodeName);
+
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata(nodeName);
+            assertThat(steps.runRestore()).contains("no disk has the part", "--allow-data-loss");
+            assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 2 tables");
+            steps.startRemainingNodes();
+
+            assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("1000", "1000"));
+            cluster.execute("UPDATE orders SET amount = 3", "CALL sonmar.tier('orders')", "CALL sonmar.backup()");
+            assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("1000", "3000"));
         }
     }
 

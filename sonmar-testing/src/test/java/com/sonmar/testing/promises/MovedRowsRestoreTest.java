@@ -11,9 +11,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Restores from the bucket alone, after jobs of which the periodic backup has only a part. */
+/** Restores from the bucket alone, after moves of which only one table has been tiered. */
 class MovedRowsRestoreTest {
     private static final List<String> JOBS = List.of("backed_up", "source_tiered", "target_tiered");
 
@@ -57,15 +56,11 @@ class MovedRowsRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the backup has the DELETE without the earlier INSERT",
-            withExceptions = AssertionError.class)
     void moveWithATieredSourceLosesNoRows() {
         assertThat(restoredRowCounts.get(JOBS.indexOf("source_tiered"))).isEqualTo("100");
     }
 
     @Test
-    @ExpectedToFail(value = "the backup has the INSERT without the DELETE", withExceptions = AssertionError.class)
     void moveWithATieredTargetRepeatsNoRows() {
         assertThat(restoredRowCounts.get(JOBS.indexOf("target_tiered"))).isEqualTo("100");
     }

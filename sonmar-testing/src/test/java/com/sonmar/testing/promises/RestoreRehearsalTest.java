@@ -38,7 +38,7 @@ class RestoreRehearsalTest {
                     .resolve("objects-v1/sonmar");
             live.execute("CREATE TABLE orders (id int)", "CREATE TABLE clicks (id int)");
             insertRows(live, "orders", true);
-            // The bucket lacks these rows, and has later ones of the other table.
+            // The archive lacks these rows, and has later ones of the other table.
             insertRows(live, "orders", false);
             insertRows(live, "clicks", true);
             live.execute("CALL sonmar.expire('clicks')");
@@ -73,6 +73,7 @@ class RestoreRehearsalTest {
 
             assertThat(steps.runReclaim()).contains("also inherits");
             deleteObjects(live, parsePrefixes(mistakenReport));
+            live.execute("CALL sonmar.backup()");
             assertThat(steps.runReclaim()).contains("has reclaimed");
             live.execute("CALL sonmar.expire('orders')", "CALL sonmar.expire('clicks')");
             assertThat(inheritedFiles).allMatch(Files::exists);
@@ -96,7 +97,7 @@ class RestoreRehearsalTest {
             assertThat(parsePrefixes(report).getLast()).matches("backups/[^/]+\\.[^/]+");
             insertRows(live, "clicks", true);
             steps.startRemainingNodes();
-            assertThat(rehearsal.queryRows(COUNTS_QUERY)).containsExactly(List.of("100", "100"));
+            assertThat(rehearsal.queryRows(COUNTS_QUERY)).containsExactly(List.of("200", "100"));
             assertThat(steps.runReclaim()).contains("it has run since");
 
             Path directory = bucket.resolve(parsePrefixes(report).getFirst());
@@ -115,8 +116,8 @@ class RestoreRehearsalTest {
         try (Stream<Path> files =
                 Files.list(bucket.resolve(parsePrefixes(report).getLast()))) {
             return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.matches("\\d+"))
-                    .mapToLong(Long::parseLong)
+                    .filter(name -> name.matches("\\d+-\\d+"))
+                    .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))))
                     .max()
                     .orElseThrow();
         }

@@ -21,7 +21,7 @@ class RestoreTest {
             "SELECT count(*), sum(amount) FROM tiered UNION ALL SELECT count(*), sum(amount) FROM paused";
 
     @Test
-    void restoredClusterHasTheArchiveTheOffloadedLogAndCompleteSavedCuts() throws Exception {
+    void restoredClusterHasExactlyTheCutOfTheLastBackup() throws Exception {
         try (TestCluster cluster = TestCluster.start(options -> options.putSetting("log.shards", "2")
                 .putSetting("tiering.interval", "1h")
                 .putSetting("tiering.offload-interval", "300ms"))) {
@@ -36,39 +36,50 @@ class RestoreTest {
             try (ClusterProbe probe = new ClusterProbe(cluster)) {
                 List<Long> positions =
                         probe.readCatalog().getSavedCuts().getFirst().positions();
-                await().atMost(Duration.ofMinutes(1))
-                        .until(() -> probe.listShardRecords().stream()
-                                .allMatch(record -> record.trimPosition() >= positions.get(record.shard())));
+                await().atMost(Duration.ofMinutes(1)).until(() -> probe.isTrimmedTo(positions));
             }
             processes.killNode("tiering-1");
             cluster.execute(
                     "INSERT INTO paused VALUES (0, 1000)",
                     "UPDATE tiered SET amount = 2",
-                    "CALL sonmar.save_cut('incomplete', sonmar.current_cut())");
+                    "CALL sonmar.save_cut('untrimmed', sonmar.current_cut())");
             String token =
                     cluster.queryRows("SELECT sonmar.current_cut()").getFirst().getFirst();
             processes.getNodes().forEach(node -> processes.killNode(node.name()));
             LocalCluster.startOwned(
-                    cluster.getDirectory(), new ClusterOptions().putSetting("tiering.offload-interval", "1h"));
+                    cluster.getDirectory(),
+                    new ClusterOptions()
+                            .putSetting("tiering.offload-interval", "1h")
+                            .putSetting("tiering.expiry-interval", "1h"));
             cluster.execute("CALL sonmar.tier('tiered')", "CALL sonmar.expire('tiered')");
+            // The bucket gets this snapshot, but no backup that has it.
+            cluster.execute(
+                    "UPDATE tiered SET amount = 3",
+                    "INSERT INTO paused VALUES (0, 7)",
+                    "CALL sonmar.tier('tiered')",
+                    "CALL sonmar.save_cut('later', sonmar.current_cut())");
             RestoreSteps steps = new RestoreSteps(cluster);
             assertThat(steps.runRestore()).contains("cannot restore while");
 
             steps.replaceMetadata();
             assertThat(steps.runRestore("--allow-data-loss"))
-                    .contains("Dropped the saved cut incomplete", "Restored 2 tables");
+                    .contains("Restored 2 tables")
+                    .doesNotContain("Dropped", "lack");
             assertThat(steps.runRestore()).contains("already hold a cluster");
             assertThatThrownBy(() -> processes.startNode("log-1")).hasMessageContaining("belongs to another cluster");
             steps.startRemainingNodes();
 
             try (SqlClient client = new SqlClient(cluster.openConnection())) {
-                assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("100", "200"), List.of("30", "30"));
-                client.assertFails("22023", addCutHint(TOTALS_QUERY, "incomplete"));
+                assertThat(client.queryRows(TOTALS_QUERY))
+                        .containsExactly(List.of("100", "200"), List.of("31", "1030"));
+                assertThat(client.queryRows(addCutHint(TOTALS_QUERY, "untrimmed")))
+                        .isEqualTo(client.queryRows(TOTALS_QUERY));
+                client.assertFails("22023", addCutHint(TOTALS_QUERY, "later"));
                 client.assertFails("72000", addCutHint(TOTALS_QUERY, token));
                 client.execute("DELETE FROM tiered WHERE id > 90; INSERT INTO paused VALUES (0, 5)");
                 client.execute(
                         "CALL sonmar.resume_tiering('paused'); CALL sonmar.tier('paused'); CALL sonmar.tier('tiered')");
-                assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("90", "180"), List.of("31", "35"));
+                assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("90", "180"), List.of("32", "1035"));
                 assertThat(client.queryRows(addCutHint(TOTALS_QUERY, "offloaded")))
                         .containsExactly(List.of("100", "100"), List.of("30", "30"));
             }

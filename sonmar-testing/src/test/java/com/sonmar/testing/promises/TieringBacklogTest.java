@@ -7,6 +7,7 @@ import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import com.sonmar.union.Cut;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -86,10 +87,10 @@ class TieringBacklogTest {
                 client.execute("INSERT INTO events SELECT id%s FROM generate_series(%d, %d) AS id"
                         .formatted(", random()".repeat(8), start, start + ROWS_PER_STATEMENT - 1));
             }
+            List<Long> positions = Cut.parseToken(client.queryValue("SELECT sonmar.current_cut()"))
+                    .positions();
             cluster.getProcesses().startNode("tiering-1");
-            await().atMost(Duration.ofMinutes(5))
-                    .until(() -> probe.listShardRecords().stream()
-                            .allMatch(shard -> shard.trimPosition() >= EVENT_COUNT / ROWS_PER_STATEMENT));
+            await().atMost(Duration.ofMinutes(5)).until(() -> probe.isTrimmedTo(positions));
 
             PromiseClusters.killNodes(cluster, Role.WORKER);
             PromiseClusters.startNodes(cluster, Role.WORKER);
