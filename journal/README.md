@@ -7,6 +7,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [The aggregate cache](aggregate-cache.md)
 - [The cost of a panel for each row](aggregation-kernels.md)
+- [Snapshots, backups and restores at one cut](backup-at-one-cut.md)
 - [The baseline](baseline.md)
 - [Checking answers while ingest runs](benchmark-model.md)
 - [The catalog and pins in ZooKeeper](catalog-and-pins.md)

@@ -1,6 +1,6 @@
 # A restore from the bucket can lose or repeat moved rows
 
-This is open.
+This is fixed: [a backup is one cut](../backup-at-one-cut.md). The rest is the record from before that.
 
 - **Found by:** a model that tested the operator's tools. The manual had it only as a caveat.
 - **How it showed:** A transaction moved 100 rows with `INSERT ... SELECT` and `DELETE`. One of the two tables was tiered, a periodic backup followed, and all metadata and log disks were lost.
@@ -16,7 +16,7 @@ This is open.
 - **Rejected, not built:** Restoring earlier snapshots, up to the end of the offloaded log. That discards minutes of acknowledged writes that the bucket has, against the manual's "about a minute".
 - **What a fix needs:** Each node copies its own shards up to one recorded cut, the backup is published after all of them, and a restore without disks ignores entries beyond that cut.
   That changes the backup's format, and the rule that a backup precedes the entries that it describes.
-- **Test:** `MovedRowsRestoreTest`, in which two cases are expected to fail.
+- **Test:** `MovedRowsRestoreTest`.
 
 ## A table between its `TRUNCATE` and its load
 
