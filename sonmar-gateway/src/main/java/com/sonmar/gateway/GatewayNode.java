@@ -13,7 +13,7 @@ import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
-import com.sonmar.gateway.schema.CopiedTableGuard;
+import com.sonmar.gateway.schema.TableChangeDetector;
 import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
@@ -106,8 +106,7 @@ public final class GatewayNode implements RoleService {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
-                new CopiedTableGuard(
-                        metadata.getCatalogStore(),
+                new TableChangeDetector(
                         coordinator.getCutResolver(),
                         new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
                         archive),

@@ -57,6 +57,7 @@ final class Connection implements Client {
     private Runnable verifierCheck = () -> {};
 
     private Map<String, String> reportedParameters = Map.of();
+    private Runnable copyStartListener = () -> {};
     private boolean skippingUntilSync;
     private volatile @Nullable SonmarException terminationError;
 
@@ -118,6 +119,7 @@ final class Connection implements Client {
             verifierCheck.run();
             activity.setUser(session.getUserId(), startup.user());
             inputExhaustedListener = session::onInputExhausted;
+            copyStartListener = handler::reportWriteGroup;
             outputFlushListener = () -> {
                 messageMemory.markSuspended();
                 handler.onOutputFlush();
@@ -203,6 +205,7 @@ final class Connection implements Client {
 
     @Override
     public InputStream startCopyIn(CopyOptions.Format format, int columnCount) {
+        copyStartListener.run();
         writer.writeCopyResponse('G', format, columnCount);
         writer.flush();
         return new CopyInputStream(reader, cancellation);
@@ -210,6 +213,7 @@ final class Connection implements Client {
 
     @Override
     public CopyOutput startCopyOut(CopyOptions.Format format, int columnCount) {
+        copyStartListener.run();
         writer.writeCopyResponse('H', format, columnCount);
         return new CopyOutput() {
             @Override
@@ -314,9 +318,9 @@ final class Connection implements Client {
             case 'D' -> handler.describeTarget(reader.readBody(maxMessageBytes));
             case 'E' -> handler.executePortal(reader.readBody(maxMessageBytes), reader.hasBufferedMessage('S'));
             case 'C' -> handler.closeTarget(reader.readBody(maxMessageBytes));
-            case 'S' -> handler.commitWriteGroup(false);
+            case 'S' -> handler.commitWriteGroup();
             case 'H' -> {
-                handler.commitWriteGroup(true);
+                handler.reportWriteGroup();
                 writer.flush();
             }
             case 'F' -> throw SqlState.FEATURE_NOT_SUPPORTED.toException("FunctionCall messages are not supported");

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>From the first completion tag of a write group, all output is held. If the group is not acknowledged, the held
  * output is dropped, so the client sees the error at the group's first statement and none of the group as complete.
- * Only before COPY, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
+ * Only before a result set, COPY or Flush, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
  */
 final class QueryHandler implements AutoCloseable {
     private static final int MAX_PORTAL_COUNT = 256;
@@ -80,7 +80,7 @@ final class QueryHandler implements AutoCloseable {
                 }
             }
         }
-        commitWriteGroup(false);
+        commitWriteGroup();
     }
 
     void parseStatement(MessageBody body) {
@@ -216,7 +216,7 @@ final class QueryHandler implements AutoCloseable {
         }
         activity.startQuery(portal.getPrepared().sql());
         if (sender != null) {
-            commitWriteGroup(true);
+            reportWriteGroup();
         } else if (executeStatement(requireNonNull(statement), portal.getParameters(), isLast)
                 instanceof StatementResult.Rows rows) {
             sender = portal.openRows(rows, session.getTimeZone());
@@ -237,8 +237,15 @@ final class QueryHandler implements AutoCloseable {
         writer.writeEmptyMessage('3');
     }
 
-    void commitWriteGroup(boolean hasMoreStatements) {
-        session.setMoreStatements(hasMoreStatements);
+    /** Stops holding output, because the client must receive it before the commit. */
+    void reportWriteGroup() {
+        if (session.hasWriteGroup()) {
+            session.reportWriteGroup();
+        }
+        releaseHeldOutput();
+    }
+
+    void commitWriteGroup() {
         if (session.hasWriteGroup()) {
             writer.replaceHeldTags(session.commitWriteGroup());
         }
@@ -275,26 +282,25 @@ final class QueryHandler implements AutoCloseable {
     /** Executes a statement, and writes its completion unless it has a result set. */
     private StatementResult executeStatement(SessionStatement statement, List<Value> parameters, boolean isLast) {
         if (session.hasWriteGroup()) {
-            if (!statement.canJoinWriteGroup()) {
-                commitWriteGroup(true);
-            } else if (statement.readsCopyData() || writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES) {
-                session.reportWriteGroup();
-                releaseHeldOutput();
+            if (statement.commitsWriteGroup()) {
+                commitWriteGroup();
+            } else if (writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES) {
+                reportWriteGroup();
                 writer.flush();
             }
         }
         boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
         session.setMoreStatements(!isLast);
         StatementResult result = statement.execute(parameters);
-        if (result instanceof StatementResult.Completion completion) {
-            if (statement.isSetting()) {
-                writer.writeCommandComplete(completion.tag());
-            } else if (session.hasWriteGroup()) {
-                writer.holdCommandComplete(completion.tag());
+        // BEGIN, COMMIT and ROLLBACK end a write group.
+        if (result instanceof StatementResult.Rows || !session.hasWriteGroup()) {
+            reportWriteGroup();
+        }
+        if (result instanceof StatementResult.Completion(String tag, boolean isChange)) {
+            if (isChange && session.hasWriteGroup()) {
+                writer.holdCommandComplete(tag);
             } else {
-                // BEGIN and ROLLBACK end a write group without committing it.
-                releaseHeldOutput();
-                writer.writeCommandComplete(completion.tag());
+                writer.writeCommandComplete(tag);
             }
         }
         if (wasInBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {

@@ -9,9 +9,9 @@ import java.util.Optional;
 /**
  * The SQL side of one connection. One thread calls all methods; interrupting that thread cancels the running call.
  *
- * <p>Outside a transaction block, consecutive writes may form a <em>write group</em> that is appended as one. The
- * connection withholds their completion tags until {@link #commitWriteGroup} returns, and drops the tags if the group
- * is discarded.
+ * <p>Outside a transaction block, a simple query or a pipeline up to Sync is one implicit transaction. Its writes and DDL are the
+ * <em>write group</em>. The connection withholds their completion tags until {@link #commitWriteGroup} returns, and drops the tags
+ * if the group is discarded.
  */
 public interface Session extends AutoCloseable {
     /** Splits {@code sql} into its statements, of which there may be none. */
@@ -22,7 +22,7 @@ public interface Session extends AutoCloseable {
 
     boolean hasWriteGroup();
 
-    /** Sets whether another statement of the message or pipeline may follow the next execution or commit. Initially none does. */
+    /** Sets whether another statement of the message or pipeline may follow the next execution. Initially none does. */
     void setMoreStatements(boolean hasMoreStatements);
 
     /**
@@ -34,13 +34,13 @@ public interface Session extends AutoCloseable {
     /** Called when the connection must send the group's provisional tags. The commit then fails unless they hold. */
     void reportWriteGroup();
 
-    /** Appends the write group and returns, once it is acknowledged, the final tag of each write that is not reported yet. */
+    /** Commits the implicit transaction and returns, once it is acknowledged, the final tag of each change that is not reported yet. */
     List<String> commitWriteGroup();
 
     /** Marks a Sync message or the end of a simple query. There is no write group at this point. */
     void endImplicitTransaction();
 
-    /** Reacts to an error: discards buffered writes and marks a transaction block as failed. */
+    /** Reacts to an error: discards uncommitted changes and marks a transaction block as failed. */
     void abort(SonmarException error);
 
     /** Returns the ID of the transaction's innermost savepoint, or 0 if it has none. A later savepoint has a higher ID. */

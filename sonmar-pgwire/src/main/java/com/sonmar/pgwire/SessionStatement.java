@@ -13,16 +13,8 @@ public interface SessionStatement {
      */
     Description describe(List<DataType> declaredTypes);
 
-    /** Returns false if the session's write group must be committed before this statement is executed. */
-    boolean canJoinWriteGroup();
-
-    /** Returns whether the statement changes a setting, so that its tag is final even within a write group. */
-    default boolean isSetting() {
-        return false;
-    }
-
-    /** Returns whether the statement waits for the client, which must therefore receive all earlier output. */
-    default boolean readsCopyData() {
+    /** Returns whether no rollback can undo the statement, so that the session's write group must be committed before it. */
+    default boolean commitsWriteGroup() {
         return false;
     }
 

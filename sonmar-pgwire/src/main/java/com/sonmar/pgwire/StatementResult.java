@@ -6,8 +6,16 @@ import java.util.function.LongFunction;
 
 /** What executing a statement returns. */
 public sealed interface StatementResult {
-    /** A finished statement and its command tag, such as {@code INSERT 0 3}. */
-    record Completion(String tag) implements StatementResult {}
+    /**
+     * A finished statement and its command tag, such as {@code INSERT 0 3}.
+     *
+     * @param isChange whether the statement has added a write or DDL to its transaction
+     */
+    record Completion(String tag, boolean isChange) implements StatementResult {
+        public Completion(String tag) {
+            this(tag, false);
+        }
+    }
 
     /** A result set. The receiver closes {@code batches}; {@code tagFormatter} maps the row count to the command tag. */
     record Rows(List<ResultColumn> columns, BatchStream batches, LongFunction<String> tagFormatter)

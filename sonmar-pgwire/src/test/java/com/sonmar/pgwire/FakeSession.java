@@ -200,11 +200,6 @@ final class FakeSession implements Session {
         }
 
         @Override
-        public boolean canJoinWriteGroup() {
-            return words.getFirst().equals("insert");
-        }
-
-        @Override
         public StatementResult execute(List<Value> parameters) {
             switch (words.getFirst()) {
                 case "series", "broken" -> {
@@ -225,7 +220,7 @@ final class FakeSession implements Session {
                             parameters.isEmpty()
                                     ? Long.valueOf(words.get(1))
                                     : (Long) parameters.getFirst().object());
-                    return new StatementResult.Completion("INSERT 0 1");
+                    return new StatementResult.Completion("INSERT 0 1", true);
                 }
                 case "set", "SET" -> {
                     settings = new HashMap<>(settings);

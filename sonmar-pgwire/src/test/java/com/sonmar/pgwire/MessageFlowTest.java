@@ -73,16 +73,17 @@ class MessageFlowTest {
     }
 
     @Test
-    void commitsConsecutiveWritesAsOneGroupWithFinalCounts() throws IOException {
+    void commitsMessageAsOneGroupWithFinalCountsAfterItsLastResultSet() throws IOException {
         assertThat(client.runQuery("insert 1; insert 200; series 1; insert 3"))
-                .containsExactly("C:INSERT 0 1", "C:INSERT 0 200", "T", "D:0", "C:SELECT 1", "C:INSERT 0 3", "Z:I");
-        assertThat(store.committedGroups).containsExactly(List.of(1L, 200L), List.of(3L));
+                .containsExactly("C:INSERT 0 1", "C:INSERT 0 1", "T", "D:0", "C:SELECT 1", "C:INSERT 0 3", "Z:I");
+        assertThat(store.committedGroups).containsExactly(List.of(1L, 200L, 3L));
     }
 
     @Test
     void sendsNoTagOfUnacknowledgedGroup() throws IOException {
         assertThat(client.runQuery("insert 1; insert -1")).containsExactly("E:40003", "Z:I");
-        assertThat(client.runQuery("insert 1; insert -1; series 1")).containsExactly("E:40003", "Z:I");
+        assertThat(client.runQuery("insert -1; series 1; insert 1"))
+.containsExactly("C:INSERT 0 1", "T", "D:0", "C:SELECT 1", "E:40003", "Z:I");
         client.sendExtended("insert 1", 0);
         client.sendMessage('P', "named", "insert 2", (short) 0);
         client.sendExtended("insert -1", 0);
@@ -93,17 +94,19 @@ class MessageFlowTest {
     }
 
     @Test
-    void keepsTagOfAcknowledgedWriteBeforeError() throws IOException {
-        assertThat(client.runQuery("insert 1; invalid")).containsExactly("C:INSERT 0 1", "E:42601", "Z:I");
-        assertThat(store.committedGroups).containsExactly(List.of(1L));
+    void discardsGroupAfterError() throws IOException {
+        assertThat(client.runQuery("insert 1; invalid")).containsExactly("E:42601", "Z:I");
+        assertThat(store.committedGroups).isEmpty();
     }
 
     @Test
-    void commitsGroupAtFlush() throws IOException {
+    void reportsGroupAtFlushAndCommitsItAtSync() throws IOException {
         client.sendExtended("insert 7", 0);
         client.sendMessage('H');
         assertThat(List.of(client.readMessage(), client.readMessage(), client.readMessage()))
-                .containsExactly("1", "2", "C:INSERT 0 7");
+                .containsExactly("1", "2", "C:INSERT 0 1");
+        assertThat(store.committedGroups).isEmpty();
+        assertThat(client.synchronize()).containsExactly("Z:I");
         assertThat(store.committedGroups).containsExactly(List.of(7L));
     }
 

@@ -78,6 +78,9 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                                 session.hasWriteGroup()
                                         ? session.commitWriteGroup().getFirst()
                                         : completion.tag());
+                        if (session.isLastCommitDuplicate()) {
+                            json.writeBooleanField("duplicate", true);
+                        }
                     }
                 }
                 json.writeStringField("cut", session.getLastCutToken());

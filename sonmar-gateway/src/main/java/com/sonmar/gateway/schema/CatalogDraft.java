@@ -1,5 +1,9 @@
 package com.sonmar.gateway.schema;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.Supplier;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
@@ -12,13 +16,25 @@ import java.util.List;
 
 /** A catalog version with edits that are not committed. Each edit counts as one version, as it will in the commit. */
 final class CatalogDraft {
+    /** The {@code truncateVersion} of a table that a preview has truncated, which no committed table has. */
+    static final long UNCOMMITTED_VERSION = Long.MAX_VALUE;
+
     private final SystemTables systemTables;
+    private final Map<Long, TruncateBoundary> boundariesByTableId = new HashMap<>();
     private final List<CatalogEdit> edits = new ArrayList<>();
     private Catalog catalog;
+    private boolean isPreview;
 
     CatalogDraft(Catalog base, SystemTables systemTables) {
         catalog = base;
         this.systemTables = systemTables;
+    }
+
+    /** Returns a draft for a session's own statements, which is never committed. */
+    static CatalogDraft createPreview(Catalog base, SystemTables systemTables) {
+        CatalogDraft draft = new CatalogDraft(base, systemTables);
+        draft.isPreview = true;
+        return draft;
     }
 
     Catalog getCatalog() {
@@ -36,6 +52,23 @@ final class CatalogDraft {
     /** Returns the version of the next edit. */
     long getNextVersion() {
         return catalog.getVersion() + 1;
+    }
+
+    /** Makes a later TRUNCATE of the boundary's table keep the log entries after it. */
+    void addBoundary(TruncateBoundary boundary) {
+        boundariesByTableId.put(boundary.table().getTableId(), boundary);
+    }
+
+    /** @param endPositions see {@link SchemaEditor} */
+    void truncateTable(long tableId, Supplier<List<Long>> endPositions) {
+        TableEntry entry = catalog.getTable(tableId);
+        TruncateBoundary boundary = boundariesByTableId.get(tableId);
+        long version = boundary != null ? boundary.contentVersion() : getNextVersion();
+        applyEdit(CatalogEdit.forTable(new TableEntry(
+                entry.definition().withTruncateVersion(isPreview ? UNCOMMITTED_VERSION : version),
+                boundary != null ? boundary.table().cut().positions() : endPositions.get(),
+                null,
+                entry.tieringPaused())));
     }
 
     void applyEdit(CatalogEdit edit) {

@@ -50,6 +50,17 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         }
     }
 
+    /** A {@code table} with the ID 0 gets the version of its edit as its ID. */
+    void createTable(TableDefinition table, boolean ifNotExists) {
+        if (draft.getCatalog().hasRelation(table.name())) {
+            skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
+            return;
+        }
+        long id = table.id() == 0 ? draft.getNextVersion() : table.id();
+        draft.applyEdit(CatalogEdit.forTable(
+                new TableEntry(table.withIdentity(id, table.name()), endPositions.get(), null, false)));
+    }
+
     private void dropRelations(SchemaCommand.Drop drop) {
         Map<Long, String> namesById = new LinkedHashMap<>();
         String kind = drop.kind().name().toLowerCase(Locale.ROOT);
@@ -71,13 +82,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     private void truncateTable(String name) {
-        TableEntry entry = draft.getCatalog()
-                .getTable(getRelation(name, RelationKind.TABLE).id());
-        draft.applyEdit(CatalogEdit.forTable(new TableEntry(
-                entry.definition().withTruncateVersion(draft.getNextVersion()),
-                endPositions.get(),
-                null,
-                entry.tieringPaused())));
+        draft.truncateTable(getRelation(name, RelationKind.TABLE).id(), endPositions);
     }
 
     private void createView(SchemaCommand.CreateView create) {

@@ -37,22 +37,8 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return (command instanceof Command.Begin && !session.getTransaction().hasDeferredWrites())
-                || command instanceof Command.Rollback
-                // These fail outside a block, and so discard the group.
-                || command instanceof Command.Savepoint
-                || command instanceof Command.ReleaseSavepoint
-                || rollsBackToSavepoint()
-                || (command instanceof Command.CloseCursor(String name)
-                        && name != null
-                        && session.findCursorColumns(name).isEmpty())
-                || isSetting();
-    }
-
-    @Override
-    public boolean isSetting() {
-        return command instanceof Command.SetSetting || command instanceof Command.ResetSetting;
+    public boolean commitsWriteGroup() {
+        return command instanceof SourceCommand;
     }
 
     @Override
@@ -82,9 +68,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
             case Command.SetSetting set -> complete("SET", () -> setVariable(set.name(), set.value(), set.local()));
             case Command.ResetSetting reset -> complete("RESET", () -> setVariable(reset.name(), null, false));
             case Command.ChangeAccounts(AccountStatement statement) ->
-                complete(
-                        AccountEdits.getCommandTag(statement),
-                        () -> new SchemaStatements(session).changeAccounts(statement));
+                new SchemaStatements(session).changeAccounts(statement);
             case Command.ResetAll _ -> complete("RESET", variables::resetAll);
             case Command.SetTransaction set -> complete("SET", () -> setTransactionModes(set.modes()));
             case Command.SetSessionCharacteristics set -> complete("SET", () -> setDefaultModes(set.modes()));
@@ -115,7 +99,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
             case Command.DeclareCursor _, Command.Prepare _, Command.Execute _ ->
                 throw new IllegalStateException(command + " has a statement class of its own");
             case SchemaCommand change ->
-                complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
+                new SchemaStatements(session).runCommand(change);
         };
     }
 
@@ -204,7 +188,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
     private StatementResult endBlock(boolean commit) {
         warnIfOutsideBlock("there is no transaction in progress");
         Transaction transaction = session.getTransaction();
-        return commit ? complete("COMMIT", transaction::commit) : complete("ROLLBACK", transaction::rollBack);
+        return commit ? complete("COMMIT", session::commitBlock) : complete("ROLLBACK", transaction::rollBack);
     }
 
     private StatementResult deallocateStatements(@Nullable String name) {

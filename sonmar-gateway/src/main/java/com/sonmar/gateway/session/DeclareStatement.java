@@ -20,26 +20,14 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return false;
-    }
-
-    @Override
     public StatementResult execute(List<Value> parameters) {
         session.checkNotFailed();
         Transaction transaction = session.getTransaction();
+        query.setOutlivesTransaction(command.withHold());
         if (!command.withHold()) {
             transaction.checkInBlock("DECLARE CURSOR");
-        } else if (!transaction.isInBlock()) {
-            // The cursor outlasts the message, so it needs a cut of its own.
-            transaction.releaseMessageCut();
-            transaction.setMoreStatements(false);
-        } else if (transaction.isRepeatableRead()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "WITH HOLD is not supported in a REPEATABLE READ transaction");
         }
         transaction.getCursors().openCursor(command.name(), command.withHold(), () -> startQuery(parameters));
-        transaction.releaseMessageCut();
         return new StatementResult.Completion("DECLARE CURSOR");
     }
 

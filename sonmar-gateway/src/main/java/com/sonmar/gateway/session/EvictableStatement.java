@@ -18,7 +18,6 @@ final class EvictableStatement implements SessionStatement {
     private final GatewaySession session;
     private final String sql;
     private final Supplier<Statement> parser;
-    private final boolean isSetting;
     private final boolean rollsBackToSavepoint;
     private SoftReference<SessionStatement> cachedStatement;
     private @Nullable Preparation preparation;
@@ -32,7 +31,6 @@ final class EvictableStatement implements SessionStatement {
         this.parser = parser;
         this.session = session;
         this.sql = sql;
-        isSetting = statement.isSetting();
         rollsBackToSavepoint = statement.rollsBackToSavepoint();
         cachedStatement = new SoftReference<>(statement);
     }
@@ -50,8 +48,8 @@ final class EvictableStatement implements SessionStatement {
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return loadStatement().canJoinWriteGroup();
+    public boolean commitsWriteGroup() {
+        return loadStatement().commitsWriteGroup();
     }
 
     @Override
@@ -60,18 +58,8 @@ final class EvictableStatement implements SessionStatement {
     }
 
     @Override
-    public boolean isSetting() {
-        return isSetting;
-    }
-
-    @Override
     public boolean rollsBackToSavepoint() {
         return rollsBackToSavepoint;
-    }
-
-    @Override
-    public boolean readsCopyData() {
-        return loadStatement().readsCopyData();
     }
 
     private SessionStatement loadStatement() {

@@ -21,13 +21,8 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return loadStatement(getPrepared()) instanceof PlannedStatement write && write.canJoinWriteGroup();
-    }
-
-    @Override
-    public boolean readsCopyData() {
-        return loadStatement(getPrepared()) instanceof PlannedStatement write && write.readsCopyData();
+    public boolean commitsWriteGroup() {
+        return loadStatement(getPrepared()) instanceof SessionStatement statement && statement.commitsWriteGroup();
     }
 
     @Override

@@ -46,6 +46,7 @@ public final class GatewaySession implements Session {
     private final Transaction transaction;
     private final LoadShedder.Ticket loadTicket;
     private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
+    private boolean isLastCommitDuplicate;
     private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -82,9 +83,6 @@ public final class GatewaySession implements Session {
             statements = services.planner().parseStatements(sql);
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
-        }
-        if (statements.size() > 1 && statements.stream().anyMatch(SchemaCommand.class::isInstance)) {
-            new MessageRetryCheck(this, new MessageChanges(this, statements)).checkMessage();
         }
         return IntStream.range(0, statements.size())
                 .mapToObj(index -> {
@@ -140,7 +138,7 @@ public final class GatewaySession implements Session {
 
     @Override
     public boolean blocksOtherWrites() {
-        return transaction.hasBufferedWrites() && services.writeService().ownsLargeRequest();
+        return transaction.hasChanges() && services.writeService().ownsLargeRequest();
     }
 
     @Override
@@ -150,15 +148,38 @@ public final class GatewaySession implements Session {
 
     @Override
     public List<String> commitWriteGroup() {
-        // The group's last write is logged with the time and the failure of the commit.
+        // The group's last statement is logged with the time and the failure of the commit.
         QueryLog.Entry entry = requireNonNull(lastExecutedEntry);
         QueryLog.Entry parsedEntry = logEntry;
         logEntry = entry;
         entry.resumeTiming();
-        List<String> tags = transaction.commitWriteGroup();
+        List<String> tags = reportDuplicate(transaction.commit());
         entry.recordSuccess();
         logEntry = parsedEntry;
         return tags;
+    }
+
+    /** Runs COMMIT. */
+    void commitBlock() {
+        reportDuplicate(transaction.commitReported());
+    }
+
+    /** Warns if {@code result} is that of an earlier attempt, and returns its tags. */
+    private List<String> reportDuplicate(Transaction.Result result) {
+        isLastCommitDuplicate = result.duplicateKey() != null;
+        if (isLastCommitDuplicate) {
+            sendNotice(
+                    Client.Severity.WARNING,
+                    SqlState.WARNING,
+                    "an earlier attempt with idempotency key \"%s\" has committed this transaction, so this one has changed nothing"
+                            .formatted(result.duplicateKey()));
+        }
+        return result.tags();
+    }
+
+    /** Returns whether an earlier attempt with the same idempotency key had stored the last transaction. */
+    public boolean isLastCommitDuplicate() {
+        return isLastCommitDuplicate;
     }
 
     @Override

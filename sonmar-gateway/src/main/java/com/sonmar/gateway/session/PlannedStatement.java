@@ -42,6 +42,7 @@ final class PlannedStatement implements SessionStatement {
     private final long shapeHash;
     private List<DataType> parameterTypes = List.of();
     private @Nullable CachedPlan cachedPlan;
+    private boolean outlivesTransaction;
 
     /** The session's zone when the statement was prepared, which its {@code timestamptz} literals keep. */
     private @Nullable String preparedTimeZone;
@@ -81,16 +82,13 @@ final class PlannedStatement implements SessionStatement {
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return switch (statement.kind()) {
-            case INSERT, UPDATE, DELETE, COPY_FROM -> true;
-            default -> false;
-        };
+    public boolean commitsWriteGroup() {
+        return statement.kind() == Kind.CALL;
     }
 
-    @Override
-    public boolean readsCopyData() {
-        return statement.kind() == Kind.COPY_FROM;
+    /** Call it for the query of a cursor WITH HOLD, which needs its own pin of the transaction's cut. */
+    void setOutlivesTransaction(boolean outlivesTransaction) {
+        this.outlivesTransaction = outlivesTransaction;
     }
 
     @Override
@@ -146,43 +144,29 @@ final class PlannedStatement implements SessionStatement {
 
     private StatementResult executeWrite(List<Value> parameters) {
         session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
-        if (!canJoinWriteGroup()) {
+        if (statement.kind() == Kind.CALL) {
             session.getCuts().releaseCutBeforeWrite();
         }
         PinnedCut planningCut = session.getCuts().getPlanningCut();
-        BoundStatement bound = planWrite(planningCut);
+        BoundStatement bound = planStatement(planningCut);
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
-        return new StatementResult.Completion(
-                switch (bound) {
-                    case BoundStatement.CreateTable create ->
-                        new SchemaStatements(session)
-                                .createTable(
-                                        create,
-                                        create.query() == null
-                                                ? null
-                                                : new WriteStatements(session).bindTableSource(create.query(), values));
-                    case BoundStatement.Call call -> {
-                        new Procedures(session).callProcedure(call, values);
-                        yield "CALL";
-                    }
-                    default -> {
-                        String tag = new WriteStatements(session).addWrite(statement, bound, values);
-                        new WriteNameCheck(session, this).checkSources(bound, planningCut.getCatalog());
-                        yield tag;
-                    }
-                });
-    }
-
-    private BoundStatement planWrite(PinnedCut cut) {
-        return planRetry(createContext(cut).catalog()).orElseGet(() -> planStatement(cut));
-    }
-
-    /** The plan is not cached, since it holds only for the current idempotency key. */
-    private Optional<BoundStatement> planRetry(Catalog catalog) {
-        return new RetryPlanner(session)
-                .planRetry(statement, catalog, this::planWithCatalog)
-                .map(this::checkPrivileges);
+        return switch (bound) {
+            case BoundStatement.Call call -> {
+                new Procedures(session).callProcedure(call, values);
+                yield new StatementResult.Completion("CALL");
+            }
+            case BoundStatement.CreateTable create
+            when create.query() == null -> {
+                new SchemaStatements(session).createTable(create);
+                yield new StatementResult.Completion("CREATE TABLE", true);
+            }
+            default -> {
+                String tag = new WriteStatements(session).addWrite(statement, bound, values);
+                new WriteNameCheck(session, this).checkSources(bound, planningCut.getCatalog());
+                yield new StatementResult.Completion(tag, true);
+            }
+        };
     }
 
     private boolean isRead() {
@@ -208,7 +192,14 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult readAtCut(Function<PinnedCut, List<Value>> parameters, long startNanos) {
-        Lease lease = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
+        Lease acquired = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
+        Lease lease = outlivesTransaction && !acquired.owner()
+                ? new Lease(
+                        session.getServices()
+                                .cutResolver()
+                                .resolveRetainedCut(acquired.pinnedCut().getCut()),
+                        true)
+                : acquired;
         BoundStatement bound;
         BoundStatement.Query query;
         BatchStream batches;
@@ -235,7 +226,9 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
-        session.getTransaction().startQuery(query.plan(), findCutToken() == null ? cut.getCut() : null);
+        Transaction transaction = session.getTransaction();
+        boolean hasToken = findCutToken() != null;
+        transaction.startQuery(query.plan(), hasToken ? null : cut);
         session.setLastQueryPlan(query.plan());
         if (query.parameters().sessionValues().contains(new SessionValue.WriteNonce())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -244,14 +237,18 @@ final class PlannedStatement implements SessionStatement {
         StatementContext context = createContext(cut);
         PlanNode plan = context.bindPlan(query.plan(), context.collectParameterValues(query.parameters(), parameters));
         SessionVariables variables = session.getVariables();
-        variables.overwriteValue(SessionVariable.LAST_CUT, session.getCuts().formatToken(cut));
+        Optional<PlanNode> overlaid = hasToken ? Optional.empty() : transaction.overlayChanges(plan, cut);
+        // No token reproduces uncommitted rows.
+        variables.overwriteValue(
+                SessionVariable.LAST_CUT,
+                overlaid.isPresent() ? "" : session.getCuts().formatToken(cut));
         QueryOptions options = new QueryOptions(
                 session.getUser().name(),
                 session.getTimeZone(),
-                variables.isOn(SessionVariable.CACHE),
+                variables.isOn(SessionVariable.CACHE) && overlaid.isEmpty(),
                 new QueryStatistics.Statement(session.getUserId(), shapeHash, sql));
         return new SessionCalls(session)
-                .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
+                .runPlan(overlaid.orElse(plan), runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }
 
     /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */
@@ -280,7 +277,7 @@ final class PlannedStatement implements SessionStatement {
             try {
                 cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
             } catch (SqlException e) {
-                return planRetry(catalog).orElseThrow(() -> new PositionedException(e, e.getPosition(sql)));
+                throw new PositionedException(e, e.getPosition(sql));
             }
         }
         return checkPrivileges(cachedPlan.bound());
@@ -288,10 +285,6 @@ final class PlannedStatement implements SessionStatement {
 
     private @Nullable String findLiteralTimeZone() {
         return session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
-    }
-
-    DataStatement getStatement() {
-        return statement;
     }
 
     BoundStatement planWithCatalog(Catalog catalog) {

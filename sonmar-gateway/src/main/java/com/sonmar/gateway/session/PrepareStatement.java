@@ -21,11 +21,6 @@ record PrepareStatement(GatewaySession session, Command.Prepare command, String 
     }
 
     @Override
-    public boolean canJoinWriteGroup() {
-        return false;
-    }
-
-    @Override
     public StatementResult execute(List<Value> parameters) {
         SessionStatement statement =
                 new EvictableStatement(session, sql, command.statement(), createBodyParser(parser));

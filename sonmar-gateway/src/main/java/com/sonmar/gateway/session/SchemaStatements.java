@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.pgwire.StatementResult;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -20,73 +22,54 @@ import com.sonmar.sql.statement.SourceCommand;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
+/** Adds DDL to the session's transaction. */
 record SchemaStatements(GatewaySession session) {
-    void runCommand(SchemaCommand command) {
-        Transaction transaction = startStatement(command.getTag());
-        transaction.addSchemaCommand(
-                command instanceof SchemaCommand.CreateView view ? view.withTimeZone(session.getTimeZone()) : command,
-                this::sendNotice);
-        finishStatement();
+    StatementResult runCommand(SchemaCommand command) {
+        return addChange(
+                command.getTag(),
+                new SchemaChange.RunCommand(
+                        command instanceof SchemaCommand.CreateView view
+                                ? view.withTimeZone(session.getTimeZone())
+                                : command));
     }
 
-    /** Returns the command tag. {@code rows} is the bound query of CREATE TABLE AS. */
-    String createTable(BoundStatement.CreateTable create, @Nullable PlanNode rows) {
-        Transaction transaction = startStatement("CREATE TABLE");
+    StatementResult changeAccounts(AccountStatement statement) {
+        return addChange(AccountEdits.getCommandTag(statement), new SchemaChange.ChangeAccounts(statement));
+    }
+
+    /** Returns the table as later statements see it, or null if IF NOT EXISTS has skipped it. The caller adds its rows, if any. */
+    @Nullable
+    TableDefinition createTable(BoundStatement.CreateTable create) {
+        Transaction transaction = session.getTransaction();
         TableDefinition table = create.table();
-        // The cut's pin keeps the log from being trimmed past the start positions.
-        try (PinnedCut cut = session.getCuts().takeFreshCut()) {
-            transaction.getSchemaChanges().getCatalog(cut).checkNameIsFree(table.name());
-            if (rows == null && !transaction.isInBlock()) {
-                PendingSchemaChanges.publishChange(
-                        session.getServices().cutResolver(),
-                        session.getServices()
-                                .catalogStore()
-                                .createTable(table, cut.getCut().positions()));
-                return "CREATE TABLE";
-            }
-            table = transaction.getSchemaChanges().stageTable(table, cut);
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.DUPLICATE_TABLE) {
-                throw e;
-            }
-            // The table may be a concurrent statement's, whose barrier is not written yet.
-            session.getServices()
-                    .cutResolver()
-                    .publish(session.getServices().catalogStore().getCached().getContentVersion());
-            if (!create.ifNotExists()) {
-                throw e;
-            }
-            session.sendNotice(Client.Severity.NOTICE, e.getState(), e.getMessage() + ", skipping");
-            return rows == null ? "CREATE TABLE" : "CREATE TABLE AS";
-        }
-        String tag = rows == null
-                ? "CREATE TABLE"
-                : transaction.addWrite(
-                        "SELECT ",
-                        new WriteCommand.Insert(table, rows, null),
-                        new WriteOptions(
-                                session.getTimeZone(), null, session.getUser().name()));
-        finishStatement();
-        return tag;
+        boolean hasRows = create.query() != null;
+        boolean exists = transaction
+                .getSchemaChanges()
+                .getCatalog(session.getCuts().getSharedCut())
+                .hasRelation(table.name());
+        // A reservation costs a catalog version, and only later statements and rows need it.
+        long id = !exists && (hasRows || transaction.mayContinue())
+                ? session.getServices().catalogStore().reserveTableId()
+                : 0;
+        table = table.withIdentity(id, table.name());
+        transaction.addSchemaChange(
+                hasRows ? (exists ? "CREATE TABLE AS" : null) : "CREATE TABLE",
+                new SchemaChange.CreateTable(table, create.ifNotExists()),
+                message -> session.sendNotice(Client.Severity.NOTICE, SqlState.DUPLICATE_TABLE, message));
+        return exists ? null : table;
     }
 
-    void changeAccounts(AccountStatement statement) {
-        commitAlone(
-                AccountEdits.getCommandTag(statement),
-                () -> session.getServices()
-                        .catalogStore()
-                        .editCatalog(latest -> new AccountEdits(
-                                        new Permissions(session.getUser(), latest),
-                                        session.getServices().catalogStore())
-                                .createEdits(statement)));
-    }
-
+    /** A source has state outside the catalog, so its change is a transaction of its own. */
     void changeSource(SourceCommand command) {
         session.getCuts().takeFreshCut().close();
         session.getPermissions().checkSuperuser();
+        session.getTransaction().checkWritable(command.getTag());
+        if (session.getTransaction().isInBlock()) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
+                    "%s cannot run inside a transaction block, because ROLLBACK could not undo it", command.getTag());
+        }
         SourceCatalog sources = session.getServices().sources();
-        commitAlone(command.getTag(), () -> switch (command) {
+        Catalog catalog = switch (command) {
             case SourceCommand.Create create ->
                 sources.createSource(create.name(), create.tableName(), create.options());
             case SourceCommand.Alter alter -> sources.alterSource(alter.name(), alter.options());
@@ -95,33 +78,17 @@ record SchemaStatements(GatewaySession session) {
                         drop.name(),
                         drop.ifExists(),
                         message -> session.sendNotice(Client.Severity.WARNING, SqlState.WARNING, message));
-        });
+        };
+        PendingSchemaChanges.publishChange(session.getServices().cutResolver(), catalog);
     }
 
-    /** Runs a catalog change that is a transaction of its own, and publishes it to every gateway. */
-    private void commitAlone(String tag, Supplier<Catalog> change) {
-        if (startStatement(tag).isInBlock()) {
-            throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
-                    "%s cannot run inside a transaction block, because ROLLBACK could not undo it", tag);
-        }
-        session.getCuts().releaseSharedCut();
-        PendingSchemaChanges.publishChange(session.getServices().cutResolver(), change.get());
-    }
-
-    private Transaction startStatement(String statementName) {
-        session.getTransaction().checkWritable(statementName);
-        session.getTransaction().checkNoBlockCut(statementName);
-        session.getTransaction().releaseMessageCut();
-        return session.getTransaction();
-    }
-
-    private void finishStatement() {
-        if (!session.getTransaction().isInBlock()) {
-            session.getTransaction().commitSchemaStatement();
-        }
-    }
-
-    private void sendNotice(String message) {
-        session.sendNotice(Client.Severity.NOTICE, SqlState.SUCCESSFUL_COMPLETION, message);
+    private StatementResult addChange(String tag, SchemaChange change) {
+        session.getTransaction().checkWritable(tag);
+        session.getTransaction()
+                .addSchemaChange(
+                        tag,
+                        change,
+                        message -> session.sendNotice(Client.Severity.NOTICE, SqlState.SUCCESSFUL_COMPLETION, message));
+        return new StatementResult.Completion(tag, true);
     }
 }

@@ -78,12 +78,9 @@ final class SessionCuts {
         return transactionCut;
     }
 
-    /** A change applies to the newest rows and catalog, which would contradict a cut that the transaction has shown. */
-    void checkNoTransactionCut(String statementName) {
-        if (hasShownTransactionCut) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "%s is not supported after a query in a REPEATABLE READ transaction", statementName);
-        }
+    /** Returns whether a query has read the transaction's cut, which a write at a later one would contradict. */
+    boolean hasShownTransactionCut() {
+        return hasShownTransactionCut;
     }
 
     String formatToken(PinnedCut cut) {

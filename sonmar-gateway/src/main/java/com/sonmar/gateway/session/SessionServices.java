@@ -4,7 +4,7 @@ import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
-import com.sonmar.gateway.schema.CopiedTableGuard;
+import com.sonmar.gateway.schema.TableChangeDetector;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
@@ -30,7 +30,7 @@ public record SessionServices(
         QueryRunner queryRunner,
         WriteService writeService,
         CatalogStore catalogStore,
-        CopiedTableGuard copiedTableGuard,
+        TableChangeDetector changeDetector,
         MaintenanceClient maintenanceClient,
         StatementMetrics metrics,
         SystemTables systemTables,

@@ -48,21 +48,7 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) 
     /** Returns {@code plan} with {@code values} for its parameters and rows for its system tables. */
     PlanNode bindPlan(PlanNode plan, List<Value> values) {
         PlanNode bound = values.isEmpty() ? plan : Plans.bindParameters(plan, values);
-        if (!catalog.equals(cut.getCatalog())) {
-            bound = adaptScans(bound);
-        }
         return session.getServices().systemTables().inlineRows(bound, this);
-    }
-
-    /** A table that the transaction has created after its cut has no rows there. */
-    private PlanNode adaptScans(PlanNode plan) {
-        if (!(plan instanceof PlanNode.Scan scan)) {
-            return Plans.rewriteInputs(plan, this::adaptScans);
-        }
-        session.getTransaction().checkLayoutUnchanged(scan.table());
-        return cut.getCatalog().findTable(scan.table().id()).isPresent()
-                ? scan
-                : new PlanNode.Values(scan.getOutputTypes(), List.of());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.sonmar.gateway.session;
 
+import java.util.regex.Pattern;
+import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.gateway.security.AccountEdits;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Identifies a statement across the attempts of an idempotency key. The digests are stored. */
 final class StatementDigests {
+    private static final Pattern OFFSET_FIELD = Pattern.compile("offset=\\d+");
+
     private StatementDigests() {}
 
     /** Covers no comment, white space or offset, and no parameter type, which ALTER TABLE may widen. */
@@ -23,6 +28,18 @@ final class StatementDigests {
         TextFormat format = new TextFormat(timeZone);
         clientValues.forEach(value -> putText(digest, format.format(value)));
         return digest.hash();
+    }
+
+    /** Covers no offset in the message, no password, and no ID, which differs between attempts. */
+    static HashCode digestSchemaChange(SchemaChange change) {
+        String description = switch (change) {
+            case SchemaChange.RunCommand run ->
+                OFFSET_FIELD.matcher(run.command().toString()).replaceAll("");
+            case SchemaChange.CreateTable create ->
+                create.table().name() + create.table().columns();
+            case SchemaChange.ChangeAccounts accounts -> AccountEdits.getCommandTag(accounts.statement());
+        };
+        return Hashing.sha256().hashUnencodedChars(description);
     }
 
     private static void putText(Hasher digest, @Nullable String text) {

@@ -2,6 +2,10 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.gateway.schema.SchemaChange;
+import java.util.Iterator;
+import java.util.Optional;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -37,64 +41,63 @@ import org.jspecify.annotations.Nullable;
  * FAILED --ROLLBACK TO SAVEPOINT--> IN_TRANSACTION
  * </pre>
  *
- * Writes are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
- * before it sends their tags; BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
+ * Changes are buffered in both IDLE and IN_TRANSACTION, and one commit stores them all. In IDLE they are the write group of a
+ * message or pipeline. BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
  */
 final class Transaction {
+    private static final CommitOutcome NO_WRITES = new CommitOutcome(List.of(), null);
+
     private final SessionServices services;
     private final SessionVariables variables;
     private final SessionCuts cuts;
-    /** The command tag of each buffered write, without its row count. */
-    private final List<String> tagPrefixes = new ArrayList<>();
-
     private final PendingSchemaChanges schemaChanges;
-    private final TableReads reads = new TableReads();
-    private final TableRemovals removals;
-    private final CommitOrder commitOrder;
-    private final DestructiveRetryGuard retryGuard;
-    private final DeferredWrites deferredWrites = new DeferredWrites();
-    private final MessageCutGuard messageCutGuard = new MessageCutGuard();
+    private final RetryHistory retryHistory = new RetryHistory();
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
-
-    /** By table ID, the digest of the session's last DELETE since its last write with an idempotency key. It outlasts transactions. */
-    private final Map<Long, HashCode> deleteDigestsByTableId = new HashMap<>();
+    private final List<Change> changes = new ArrayList<>();
 
     private @Nullable WriteTransaction writes;
     private @Nullable Cut lastWriteCut;
-    private long provisionalRowCount;
     private long savepointCount;
 
     /** The number of the write group's tags that the client has received. */
     private int reportedTagCount;
 
-    /** The marker after the write group's first write, if that is a retry whose rows the session's TRUNCATE has removed; else 0. */
-    private int reloadMarker;
-
-    /** The message's last committed write group. */
-    private @Nullable WriteTransaction previousGroup;
-
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
     private boolean hasMoreStatements;
+
+    /** A statement that has added to the transaction. */
+    private sealed interface Change {}
+
+    private record SchemaStatement(String tag) implements Change {}
+
+    /** @param deleteDigest not null if it is a DELETE */
+    private record Write(
+            String tagPrefix,
+            long tableId,
+            List<Long> sourceTableIds,
+            @Nullable HashCode deleteDigest) implements Change {}
+
+    /** @param tags the final tag of each change that is not reported; {@code duplicateKey} is that of {@link CommitOutcome} */
+    record Result(List<String> tags, @Nullable String duplicateKey) {}
 
     private record Savepoint(
             long id,
             String name,
             int writeMarker,
-            int statementCount,
-            long rowCount,
+            int changeCount,
             int schemaStepCount,
-            Map<String, Long> readTableNames,
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
-                services.catalogStore(), services.cutResolver(), services.systemTables(), user);
-        removals = new TableRemovals(schemaChanges, reads);
-        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard(), reads, removals);
-        retryGuard = new DestructiveRetryGuard(services, schemaChanges, reads);
+                services.catalogStore(),
+                services.cutResolver(),
+                services.systemTables(),
+                services.changeDetector(),
+                user);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -117,47 +120,23 @@ final class Transaction {
         this.hasMoreStatements = hasMoreStatements;
     }
 
-    /** See {@link SessionCuts#checkNoTransactionCut}. Outside a block, {@link MessageCutGuard} applies instead. */
-    void checkNoBlockCut(String statementName) {
-        if (isInBlock()) {
-            cuts.checkNoTransactionCut(statementName);
-        }
+    /** Returns whether another statement of the transaction may follow the current one. */
+    boolean mayContinue() {
+        return isInBlock() || hasMoreStatements;
     }
 
-    /** Outside a block, the statements after a change must see it. */
-    void releaseMessageCut() {
-        if (!isInBlock()) {
-            messageCutGuard.recordCutRelease();
-            if (cuts.hasTransactionCut()) {
-                cuts.releaseAll();
-            }
-        }
-    }
-
-    /** A statement that is alone in its message needs no cut of the transaction. */
+    /** A statement that is alone in its transaction needs no cut of the transaction. */
     boolean isRepeatableRead() {
-        return (isInBlock() || hasWriteGroup() || hasMoreStatements || cuts.hasTransactionCut())
-                && requestsRepeatableRead();
-    }
-
-    private boolean requestsRepeatableRead() {
-        return variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
+        return (mayContinue() || hasWriteGroup() || cuts.hasTransactionCut())
+                && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
     }
 
     boolean hasWriteGroup() {
-        return !isInBlock() && !tagPrefixes.isEmpty();
+        return !isInBlock() && !changes.isEmpty();
     }
 
-    boolean hasBufferedWrites() {
+    boolean hasChanges() {
         return writes != null;
-    }
-
-    boolean hasDeferredWrites() {
-        return deferredWrites.hasWrites();
-    }
-
-    boolean hasWrites(long tableId) {
-        return writes != null && writes.hasWrites(tableId);
     }
 
     /** Returns the fresh cut at which the last write has read tables, or null if it has taken none for that. */
@@ -170,9 +149,8 @@ final class Transaction {
         return schemaChanges;
     }
 
-    @Nullable
-    HashCode findDeleteDigest(long tableId) {
-        return deleteDigestsByTableId.get(tableId);
+    RetryHistory getRetryHistory() {
+        return retryHistory;
     }
 
     Cursors getCursors() {
@@ -189,10 +167,8 @@ final class Transaction {
                 ++savepointCount,
                 name,
                 writes == null ? 0 : writes.createSavepoint(),
-                tagPrefixes.size(),
-                provisionalRowCount,
+                changes.size(),
                 schemaChanges.getStepCount(),
-                reads.copyNames(),
                 cursors.getOpenedCount(),
                 variables.copyChanges()));
     }
@@ -210,9 +186,6 @@ final class Transaction {
     }
 
     void beginBlock() {
-        if (!hasWriteGroup()) {
-            releaseMessageCut();
-        }
         status = TransactionStatus.IN_TRANSACTION;
     }
 
@@ -232,147 +205,87 @@ final class Transaction {
         }
     }
 
-    /** Records a query, after checking that {@code plan} reads no table with buffered writes. {@code cut} is null if the client chose it. */
-    void startQuery(PlanNode plan, @Nullable Cut cut) {
+    /** Records a query at {@code cut}, which is null if the client chose it. */
+    void startQuery(PlanNode plan, @Nullable PinnedCut cut) {
         hasRunQuery = true;
-        for (PlanNode.Scan scan : Plans.listScans(plan)) {
-            TableDefinition table = scan.table();
-            if (hasWrites(table.id())) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "cannot read table \"%s\" while this transaction has buffered writes to it; COMMIT first",
-                        table.name());
-            }
-            if (cut != null) {
-                reads.recordQuery(scan, cut);
-                removals.recordRead();
-                if (!isInBlock() && requestsRepeatableRead()) {
-                    messageCutGuard.recordQuery(table.id());
+        if (mayContinue()) {
+            for (PlanNode.Scan scan : Plans.listScans(plan)) {
+                if (cut == null) {
+                    // The client has chosen to omit the writes since its token, but not those that follow the query.
+                    cuts.releaseCutBeforeWrite();
                 }
-            } else if (isInBlock() || hasMoreStatements) {
-                recordQueryAtToken(scan);
+                schemaChanges.recordRead(scan, cut == null ? cuts.getSharedQueryCut() : cut);
             }
         }
     }
 
-    /** The client has chosen to omit the writes since its token, but not those that follow the query. */
-    private void recordQueryAtToken(PlanNode.Scan scan) {
-        long tableId = scan.table().id();
-        removals.recordRead();
-        cuts.releaseCutBeforeWrite();
-        PinnedCut fresh = cuts.getSharedQueryCut();
-        schemaChanges.getCatalog(fresh).findTable(tableId).ifPresent(current -> {
-            TableDefinition renamed =
-                    scan.table().withIdentity(tableId, current.definition().name());
-            reads.recordQuery(new PlanNode.Scan(renamed, scan.columns()), fresh.getCut());
-        });
+    /** Returns a plan that sees the transaction's changes at {@code cut}, or nothing if {@code plan} reads no table with any. */
+    Optional<PlanNode> overlayChanges(PlanNode plan, PinnedCut cut) {
+        return Optional.ofNullable(writes)
+                .filter(buffer ->
+                        Plans.listScannedTables(plan).stream().anyMatch(table -> buffer.hasChanges(table.id())))
+                .map(buffer -> buffer.overlayPlan(plan, cut));
     }
 
-    /** Refuses a read of a table whose stored rows do not have the layout that the transaction has given it. */
-    void checkLayoutUnchanged(TableDefinition table) {
-        if (schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot read table \"%s\" while this transaction has truncated it or changed its columns; COMMIT first",
-                    table.name());
-        }
-    }
-
-    /** Validates and buffers a write, and returns its tag with the provisional row count. */
+    /** Validates and buffers a write that was planned at the shared cut, and returns its tag with the provisional row count. */
     String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
         hasRunQuery = true;
-        return runKeepingReload(() -> bufferWrite(tagPrefix, command, options));
-    }
-
-    void addSchemaCommand(SchemaCommand command, Consumer<String> notices) {
-        hasRunQuery |= isInBlock();
-        Catalog previous = schemaChanges.getCatalog(cuts.getSharedCut());
-        reads.recordSchemaChange(
-                previous, schemaChanges.addCommand(command, cuts.getSharedCut(), this::hasWrites, notices));
-        if (isInBlock()) {
-            removals.recordSchemaChange(cuts.getSharedCut());
+        long tableId = command.table().id();
+        if (!command.loadsRows()) {
+            retryHistory.checkRowsCopied(tableId);
         }
-    }
-
-    /** Outside a block a TRUNCATE commits at once. A retry that is refused after it must still store the removed rows again. */
-    private <T> T runKeepingReload(Supplier<T> action) {
-        try {
-            return action.get();
-        } catch (SonmarException e) {
-            if (reloadMarker > 0 && !isInBlock() && e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
-                requireNonNull(writes).rollBackTo(reloadMarker);
-                writes.commit();
-            }
-            throw e;
+        WriteTransaction buffer = getWrites();
+        boolean isRepeatableRead = isRepeatableRead();
+        if (cuts.hasShownTransactionCut()) {
+            buffer.forbidReplay();
         }
-    }
-
-    private String bufferWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
-        if (command.readsTargetRows()) {
-            checkLayoutUnchanged(command.table());
+        List<PlanNode.Scan> scans = command.listUsedColumns();
+        schemaChanges.recordUse(tableId, cuts.getSharedCut());
+        for (PlanNode.Scan scan : scans) {
+            schemaChanges.recordRead(scan, isRepeatableRead ? cuts.getTransactionCutForWrite() : cuts.getSharedCut());
         }
-        if (writes == null) {
-            writes = services.writeService().beginTransaction();
-            if (previousGroup != null) {
-                writes.inheritRetriedWrites(previousGroup);
-            }
-        }
-        commitOrder.recordWrite(writes, command);
-        Supplier<PinnedCut> transactionCut = isRepeatableRead() ? cuts::getTransactionCutForWrite : null;
-        long rowCount = isInBlock()
-                ? writes.add(command, options, transactionCut)
-                : deferredWrites.addWrite(writes, command, options, transactionCut);
-        messageCutGuard.checkWrite(command, hasDeferredWrites());
-        checkReadRowsUnchanged(writes, command, rowCount);
-        if (transactionCut != null && !isInBlock()) {
-            messageCutGuard.recordWrite(command);
-        }
-        retryGuard.checkSources(writes, command);
-        reads.recordWrite(writes, command);
-        removals.recordWrite(command);
-        lastWriteCut = transactionCut == null
-                        && !command.listUsedColumns().isEmpty()
-                        && writes.findRetriedRowCount().isEmpty()
-                ? writes.getLastReadCut()
-                : null;
-        if (lastWriteCut != null) {
+        long rowCount = buffer.add(command, options, isRepeatableRead ? cuts::getTransactionCutForWrite : null);
+        lastWriteCut = null;
+        if (!isRepeatableRead) {
             cuts.recordWriteAtOwnCut();
+            lastWriteCut = scans.isEmpty() ? null : buffer.getLastReadCut();
         }
-        retryGuard.recordWrite(writes, command, tagPrefixes.size());
-        commitOrder.checkRowsCopied(writes, command, rowCount);
-        if (options.idempotencyKey() != null) {
-            reads.recordReplacedTables(schemaChanges.getCatalog(cuts.getSharedCut()));
-            if (!isInBlock()
-                    && tagPrefixes.isEmpty()
-                    && writes.findRetriedRowCount().isPresent()
-                    && options.statement() instanceof WriteOptions.Statement statement
-                    && statement.truncation() == WriteOptions.Truncation.COMMITTED) {
-                reloadMarker = writes.createSavepoint();
-            }
-            if (command.loadsRows()) {
-                deleteDigestsByTableId.remove(command.table().id());
-            }
-        } else if (command instanceof WriteCommand.Delete && options.statement() != null) {
-            deleteDigestsByTableId.put(command.table().id(), options.statement().digest());
-        }
-        provisionalRowCount += rowCount;
-        tagPrefixes.add(tagPrefix);
+        changes.add(new Write(
+                tagPrefix,
+                tableId,
+                command.listSourceTables().stream().map(TableDefinition::id).toList(),
+                command instanceof WriteCommand.Delete
+                        ? requireNonNull(options.statementDigest()).get()
+                        : null));
         return tagPrefix + rowCount;
     }
 
-    /** Fails a write that has read a later cut than its REPEATABLE READ message, if another session has changed its table in between. */
-    private void checkReadRowsUnchanged(WriteTransaction group, WriteCommand command, long rowCount) {
-        if (rowCount > 0 && messageCutGuard.followsEarlierRead(command)) {
-            runAfterCommittedWrites(() -> commitOrder.checkTargetUnchanged(group, command));
+    /** Checks and buffers DDL. {@code tag} is null if a write of the same statement follows. */
+    void addSchemaChange(@Nullable String tag, SchemaChange change, Consumer<String> notices) {
+        hasRunQuery |= isInBlock();
+        WriteTransaction buffer = getWrites();
+        schemaChanges.addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices).forEach(retryHistory::checkRowsCopied);
+        buffer.addSchemaStatement(StatementDigests.digestSchemaChange(change));
+        if (tag != null) {
+            changes.add(new SchemaStatement(tag));
         }
+    }
+
+    private WriteTransaction getWrites() {
+        if (writes == null) {
+            writes = services.writeService().beginTransaction();
+        }
+        return writes;
     }
 
     /** Records that the client receives the provisional tags of the write group so far. */
     void reportWriteGroup() {
-        reportedTagCount = tagPrefixes.size();
+        reportedTagCount = changes.size();
     }
 
     void endMessage() {
         hasMoreStatements = false;
-        retryGuard.endMessage(isInBlock());
+        retryHistory.endMessage();
     }
 
     /** An idle transaction must not delay expiry, unless it is REPEATABLE READ. */
@@ -382,83 +295,86 @@ final class Transaction {
         }
     }
 
-    /** Appends the write group and returns the final tag of each write that is not reported yet. */
-    List<String> commitWriteGroup() {
-        long startNanos = System.nanoTime();
-        WriteTransaction group = requireNonNull(writes);
-        List<Long> rowCounts =
-                runKeepingReload(() -> deferredWrites.commitGroup(group, reportedTagCount, (command, rowCount) -> {
-                    retryGuard.recordWrite(group, command, tagPrefixes.size());
-                    commitOrder.checkRowsCopied(group, command, rowCount);
-                    checkReadRowsUnchanged(group, command, rowCount);
-                }));
-        retryGuard.recordCommit(hasMoreStatements);
-        reads.recordCommit(group);
-        previousGroup = group;
-        services.metrics()
-                .recordWrite(
-                        startNanos,
-                        rowCounts.stream().mapToLong(Long::longValue).sum());
-        List<String> tags = IntStream.range(reportedTagCount, rowCounts.size())
-                .mapToObj(index -> tagPrefixes.get(index) + rowCounts.get(index))
-                .toList();
-        closeWrites();
-        cuts.releaseSharedCut();
-        releaseMessageCut();
-        return tags;
+    /** Commits a transaction whose tags the client has all received, or will receive unchanged. */
+    Result commitReported() {
+        reportWriteGroup();
+        return commit();
     }
 
-    /** Ends the transaction, also if appending its writes fails. */
-    void commit() {
+    /** Ends the transaction. If that fails, the caller calls {@link #abort}. */
+    Result commit() {
         status = TransactionStatus.IDLE;
         savepoints.clear();
-        commitChanges(true);
+        CommitOutcome outcome = writes == null ? NO_WRITES : commitChanges(writes);
+        Iterator<Long> rowCounts = outcome.rowCounts().iterator();
+        List<String> tags = new ArrayList<>();
+        for (Change change : changes) {
+            tags.add(
+                    switch (change) {
+                        case SchemaStatement statement -> statement.tag();
+                        case Write write -> write.tagPrefix() + rowCounts.next();
+                    });
+        }
+        Result result = new Result(tags.subList(reportedTagCount, tags.size()), outcome.duplicateKey());
         variables.commitChanges();
         cursors.markCommitted();
         releaseResources();
+        return result;
     }
 
-    /** Commits DDL outside a block. */
-    void commitSchemaStatement() {
-        runAfterCommittedWrites(() -> {
-            messageCutGuard.removeTables(schemaChanges.listEmptiedTableIds());
-            commitChanges(false);
-            releaseMessageCut();
-        });
-    }
-
-    /** A conflict in {@code action} is not 40001 if a rerun of the message would store its earlier writes twice. */
-    private void runAfterCommittedWrites(Runnable action) {
-        boolean hasAppendedRows = reads.hasAppendedRows();
-        try {
-            action.run();
-        } catch (SonmarException e) {
-            throw hasAppendedRows && e.getState() == SqlState.SERIALIZATION_FAILURE
-                    ? WriteOutcome.toUnknownOutcome(e)
-                    : e;
+    private CommitOutcome commitChanges(WriteTransaction buffer) {
+        if (schemaChanges.getStepCount() == 0) {
+            return listWrites(changes).isEmpty() ? NO_WRITES : commitWrites(buffer);
         }
+        // The pin keeps the log from being trimmed past the start positions of new tables.
+        cuts.getSharedCut();
+        if (schemaChanges.isIndependentOfRows()) {
+            schemaChanges.commitAlone();
+            return NO_WRITES;
+        }
+        schemaChanges.attachToCommit(buffer);
+        return commitWrites(buffer);
     }
 
-    /** Commits the DDL and the buffered writes. */
-    private void commitChanges(boolean isBlock) {
+    private CommitOutcome commitWrites(WriteTransaction buffer) {
         long startNanos = System.nanoTime();
-        if (schemaChanges.getStepCount() > 0) {
-            retryGuard.checkCommit(isBlock);
-            cuts.releaseSharedCut();
-            if (writes == null) {
-                commitOrder.commitSchemaChanges();
-            } else {
-                commitOrder.commitAll(writes);
+        CommitOutcome outcome;
+        try {
+            outcome = buffer.commit(
+                    listWrites(changes.subList(0, reportedTagCount)).size());
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                recordDeletes();
             }
-        } else if (writes != null) {
-            writes.commitReportedCounts();
+            throw e;
         }
-        if (writes != null) {
-            services.metrics().recordWrite(startNanos, provisionalRowCount);
-            retryGuard.recordCommit(hasMoreStatements);
-            reads.recordCommit(writes);
-            closeWrites();
+        if (outcome.duplicateKey() instanceof String key) {
+            listWrites(changes).forEach(write -> retryHistory.recordDuplicate(key, write.sourceTableIds()));
+        } else {
+            recordDeletes();
+            services.metrics()
+                    .recordWrite(
+                            startNanos,
+                            outcome.rowCounts().stream()
+                                    .mapToLong(Long::longValue)
+                                    .sum());
         }
+        return outcome;
+    }
+
+    private void recordDeletes() {
+        for (Write write : listWrites(changes)) {
+            if (write.deleteDigest() instanceof HashCode digest) {
+                retryHistory.recordDelete(write.tableId(), digest);
+            }
+        }
+    }
+
+    private static List<Write> listWrites(List<Change> changes) {
+        return changes.stream()
+                .filter(Write.class::isInstance)
+                .map(Write.class::cast)
+                .toList();
     }
 
     void rollBack() {
@@ -480,16 +396,9 @@ final class Transaction {
     private void restoreSavepoint(Savepoint savepoint) {
         if (writes != null) {
             writes.rollBackTo(savepoint.writeMarker());
-            commitOrder.rollBackTo(savepoint.writeMarker());
         }
-        tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
-        retryGuard.rollBackTo(savepoint.statementCount());
-        provisionalRowCount = savepoint.rowCount();
-        if (schemaChanges.getStepCount() > savepoint.schemaStepCount()) {
-            reads.restoreNames(savepoint.readTableNames());
-        }
+        changes.subList(savepoint.changeCount(), changes.size()).clear();
         schemaChanges.rollBackTo(savepoint.schemaStepCount());
-        removals.retainPendingRemovals();
         cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
         cuts.releaseSharedCut();
@@ -512,26 +421,13 @@ final class Transaction {
 
     private void releaseResources() {
         hasRunQuery = false;
-        messageCutGuard.clear();
         cursors.closeUncommitted();
         savepoints.clear();
-        schemaChanges.rollBackTo(0);
-        removals.retainPendingRemovals();
+        schemaChanges.clear();
         variables.discardChanges();
         cuts.releaseAll();
-        reads.removeTables(_ -> true);
-        previousGroup = null;
-        closeWrites();
-    }
-
-    private void closeWrites() {
-        tagPrefixes.clear();
+        changes.clear();
         reportedTagCount = 0;
-        reloadMarker = 0;
-        commitOrder.clear();
-        retryGuard.rollBackTo(0);
-        deferredWrites.clear();
-        provisionalRowCount = 0;
         if (writes != null) {
             writes.close();
             writes = null;

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import static java.util.Objects.requireNonNull;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.PinnedCut;
@@ -58,6 +59,8 @@ record WriteNameCheck(GatewaySession session, PlannedStatement statement) {
         return switch (bound) {
             case BoundStatement.Insert insert -> insert.source();
             case BoundStatement.Update update -> update.source();
+            case BoundStatement.CreateTable create ->
+                requireNonNull(create.query()).plan();
             default -> ((BoundStatement.Delete) bound).source();
         };
     }

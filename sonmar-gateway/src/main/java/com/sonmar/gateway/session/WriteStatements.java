@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.base.Suppliers;
+import static java.util.Objects.requireNonNull;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
@@ -23,71 +25,54 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns INSERT, UPDATE, DELETE and COPY FROM into buffered writes of the session's transaction. */
+/** Turns INSERT, UPDATE, DELETE, COPY FROM and CREATE TABLE AS into buffered writes of the session's transaction. */
 record WriteStatements(GatewaySession session) {
     /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
     String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
-        String key = takeIdempotencyKey();
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
-        Transaction transaction = session.getTransaction();
-        if (!transaction.isRepeatableRead()) {
-            session.getCuts().recordWriteAtOwnCut();
-        }
-        WriteOptions options = new WriteOptions(
-                session.getTimeZone(),
-                key,
-                session.getUser().name(),
-                key != null || bound instanceof BoundStatement.Update || bound instanceof BoundStatement.Delete
-                        ? describeStatement(statement, bound, values)
-                        : null,
-                key == null || hasUncommittedNames()
-                        ? null
-                        : session.getCuts().getSharedCut().getCatalog().getVersion());
+        List<Value> clientValues = values.subList(0, bound.parameters().types().size());
         return switch (bound) {
             case BoundStatement.Insert insert ->
-                transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
+                addCommand("INSERT 0 ", createInsert(insert, values), statement, clientValues);
             case BoundStatement.Update update -> {
-                session.getTransaction().checkNoBlockCut("UPDATE");
                 checkTargetSource(update.source(), "UPDATE");
-                yield transaction.addWrite(
-                        "UPDATE ", new WriteCommand.Update(update.table(), bindPlan(update.source(), values)), options);
+                WriteCommand command = new WriteCommand.Update(update.table(), bindPlan(update.source(), values));
+                yield addCommand("UPDATE ", command, statement, clientValues);
             }
             case BoundStatement.Delete delete -> {
-                session.getTransaction().checkNoBlockCut("DELETE");
                 checkTargetSource(delete.source(), "DELETE");
-                yield transaction.addWrite(
-                        "DELETE ", new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values)), options);
+                WriteCommand command = new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values));
+                yield addCommand("DELETE ", command, statement, clientValues);
             }
-            case BoundStatement.CopyFrom copy -> transaction.addWrite("COPY ", createLoad(copy), options);
+            case BoundStatement.CopyFrom copy -> addCommand("COPY ", createLoad(copy), statement, clientValues);
+            case BoundStatement.CreateTable create -> {
+                PlanNode query = requireNonNull(create.query()).plan();
+                checkSource(query, "CREATE TABLE AS");
+                PlanNode rows = bindPlan(query, values);
+                TableDefinition table = new SchemaStatements(session).createTable(create);
+                if (table == null) {
+                    takeIdempotencyKey();
+                    yield "CREATE TABLE AS";
+                }
+                yield addCommand("SELECT ", new WriteCommand.Insert(table, rows, null), statement, clientValues);
+            }
             default ->
                 throw new IllegalArgumentException(
                         "not a write: " + bound.getClass().getSimpleName());
         };
     }
 
-    /** Returns the plan of the rows of CREATE TABLE AS. It uses up the idempotency key, which a new table does not need. */
-    PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
-        takeIdempotencyKey();
-        checkSource(query.plan(), "CREATE TABLE AS");
-        return bindPlan(query.plan(), values);
-    }
-
-    /** Returns whether the transaction's DDL has given the name of a committed table, column or view another meaning. */
-    private boolean hasUncommittedNames() {
-        PendingSchemaChanges changes = session.getTransaction().getSchemaChanges();
-        if (changes.getStepCount() == 0) {
-            return false;
-        }
-        Catalog committed = session.getCuts().getSharedCut().getCatalog();
-        Catalog pending = changes.getCatalog(session.getCuts().getSharedCut());
-        return !pending.getViews().containsAll(committed.getViews())
-                || committed.getTables().stream()
-                        .map(TableEntry::definition)
-                        .anyMatch(table -> pending.findTable(table.name())
-                                .map(TableEntry::definition)
-                                .filter(other -> other.id() == table.id()
-                                        && other.columns().equals(table.columns()))
-                                .isEmpty());
+    private String addCommand(
+            String tagPrefix, WriteCommand command, DataStatement statement, List<Value> clientValues) {
+        Transaction transaction = session.getTransaction();
+        String timeZone = session.getTimeZone();
+        WriteOptions options = new WriteOptions(
+                timeZone,
+                takeIdempotencyKey(),
+                session.getUser().name(),
+                Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
+                transaction.getRetryHistory().findDelete(command.table().id()));
+        return transaction.addWrite(tagPrefix, command, options);
     }
 
     private @Nullable String takeIdempotencyKey() {
@@ -107,39 +92,8 @@ record WriteStatements(GatewaySession session) {
         return cleared;
     }
 
-    private WriteOptions.Statement describeStatement(
-            DataStatement statement, BoundStatement bound, List<Value> values) {
-        TableDefinition table = switch (bound) {
-            case BoundStatement.Insert insert -> insert.table();
-            case BoundStatement.Update update -> update.table();
-            case BoundStatement.Delete delete -> delete.table();
-            default -> ((BoundStatement.CopyFrom) bound).table();
-        };
-        boolean hasPendingTruncate = session.getCuts()
-                .getSharedCut()
-                .getCatalog()
-                .findTable(table.id())
-                .filter(committed -> committed.definition().truncateVersion() != table.truncateVersion())
-                .isPresent();
-        Transaction transaction = session.getTransaction();
-        Truncation committedTruncation =
-                transaction.getSchemaChanges().hasCommittedTruncate(table) ? Truncation.COMMITTED : Truncation.NONE;
-        return new WriteOptions.Statement(
-                StatementDigests.digestStatement(
-                        statement, values.subList(0, bound.parameters().types().size()), session.getTimeZone()),
-                () -> statement.syntax() + " " + values,
-                hasPendingTruncate ? Truncation.PENDING : committedTruncation,
-                transaction.findDeleteDigest(table.id()),
-                RetryPlanner.isAltered(
-                        table,
-                        transaction
-                                .getSchemaChanges()
-                                .getCatalog(session.getCuts().getSharedCut())));
-    }
-
     private void checkSource(PlanNode source, String statementName) {
         if (!Plans.listScannedTables(source).isEmpty()) {
-            session.getTransaction().checkNoBlockCut(statementName);
             checkNoSessionCut(statementName);
         }
     }
@@ -170,9 +124,6 @@ record WriteStatements(GatewaySession session) {
                                 .map(expression -> Expressions.bindParameters(expression, values))
                                 .toList());
         };
-        if (action != null) {
-            session.getTransaction().checkNoBlockCut("ON CONFLICT");
-        }
         return new WriteCommand.Insert(insert.table(), bindPlan(insert.source(), values), action);
     }
 

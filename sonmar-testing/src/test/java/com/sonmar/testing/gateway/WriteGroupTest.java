@@ -186,25 +186,24 @@ class WriteGroupTest {
     }
 
     @Test
-    void executeWhoseArgumentReadsTheGroupsRowsRefusesTheGroup() throws Exception {
+    void argumentOfExecuteReadsTheGroupsRows() throws Exception {
         client.sendBytes(createMessage('Q', DELETE + "; EXECUTE add((SELECT nullif(count(*), 1) FROM prices))"));
-        assertThat(readText('E')).contains("0A000");
-        assertThat(cluster.queryRows("SELECT id FROM prices")).hasSize(2);
+        assertOutcome(false);
     }
 
     /** The first attempt is a pipeline whose Sync is late, so it has evaluated all its writes when the second one commits. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void overtakenAttemptDeletesNoLoadedRow(boolean isDeleteDeferred) throws Exception {
+    void overtakenAttemptDeletesNoLoadedRow(boolean hasEarlierWrites) throws Exception {
         String reader = "INSERT INTO new_prices SELECT id, price FROM prices WHERE price < 0";
-        String name = "attempt-" + isDeleteDeferred;
+        String name = "attempt-" + hasEarlierWrites;
         List<String> statements = new ArrayList<>(List.of(
                 "DELETE FROM prices",
                 reader,
                 "SET sonmar.idempotency_key = '%s'".formatted(name),
                 "INSERT INTO prices VALUES (1, 11), (3, 33)",
                 "SET application_name = '%s'".formatted(name)));
-        if (isDeleteDeferred) {
+        if (hasEarlierWrites) {
             statements.addAll(0, List.of("UPDATE prices SET price = 0 WHERE id = 9", reader));
         }
         for (String statement : statements) {
@@ -215,7 +214,7 @@ class WriteGroupTest {
                 .isEmpty());
         cluster.execute(String.join(";", statements));
         client.sendBytes(createMessage('S'));
-        assertThat(readText('E')).contains("40003");
+        assertThat(readText('N')).contains(name);
         assertOutcome(true);
         cluster.execute(String.join(";", statements));
         assertThat(cluster.queryRows("SELECT sum(price) FROM prices")).containsExactly(List.of("44"));

@@ -42,19 +42,37 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {RELOAD, "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY})
-    void reloadKeepsARowThatIsWrittenDuringItsLoad(String message) throws Exception {
-        second.execute("INSERT INTO target VALUES (9, 90)");
+    @ValueSource(strings = {RELOAD, "BEGIN;" + RELOAD + "COMMIT", RELOAD + "TRUNCATE target;" + LOAD})
+    void reloadOfAnAppendOnlyTableKeepsTheRowsThatAreWrittenDuringItsLoad(String message) throws Exception {
+        second.execute("DROP TABLE target; CREATE TABLE target AS SELECT 9 AS id, 90 AS n");
         startMessage(message);
-        second.execute(LIVE_INSERT);
+        second.execute(LIVE_INSERT + "; CALL sonmar.tier('target'); INSERT INTO target VALUES (3, 30)");
+        assertRows("target", "2:20 3:30 9:90");
         assertThat(finishMessage()).isEmpty();
-        assertRows("target", "1:10 2:20");
+        assertRows("target", "1:10 2:20 3:30");
+        second.execute("CALL sonmar.tier('target')");
+        assertRows("target", "1:10 2:20 3:30");
     }
 
     @Test
-    void reloadInABlockKeepsARowThatIsWrittenDuringItsLoad() throws Exception {
+    void concurrentReloadsOfAnAppendOnlyTableStoreOneLoad() throws Exception {
+        second.execute("DROP TABLE target; CREATE TABLE target (id int, n bigint)");
+        startMessage(RELOAD);
+        second.execute("TRUNCATE target;" + LIVE_INSERT);
+        assertThat(finishMessage()).contains("C40001");
+        assertRows("target", "2:20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                RELOAD,
+                "BEGIN;" + RELOAD + "COMMIT",
+                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY
+            })
+    void reloadOfAKeyedTableFailsBesideAWrite(String message) throws Exception {
         second.execute("INSERT INTO target VALUES (9, 90)");
-        startMessage("BEGIN;" + RELOAD + "COMMIT");
+        startMessage(message);
         second.execute(LIVE_INSERT);
         assertThat(finishMessage()).contains("C40001");
         assertRows("target", "2:20 9:90");
@@ -96,19 +114,6 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", "2:20");
 
         first.execute(reload + "DROP TABLE first_copy; COMMIT");
-        assertRows("target", "1:10");
-    }
-
-    /** A load between the two would be stored under the second table's lock, which a waiting writer can remove. */
-    @Test
-    void reloadOfTwoTablesTruncatesBothAtOnce() throws SQLException {
-        first.execute("BEGIN; TRUNCATE source; INSERT INTO source VALUES (2, 20); TRUNCATE target;" + LOAD + "COMMIT");
-        CatalogStore store = database.node.metadata().getCatalogStore();
-        long sourceVersion = store.readLatest().getTable("source").definition().truncateVersion();
-        long targetVersion = store.readLatest().getTable("target").definition().truncateVersion();
-        // Each edit has its own version, and separate changes would have the removal of a lock between them.
-        assertThat(targetVersion).isEqualTo(sourceVersion + 1);
-        assertRows("source", "2:20");
         assertRows("target", "1:10");
     }
 
@@ -163,12 +168,13 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @Test
-    void rotationCopiesARowThatIsWrittenDuringItsLoad() throws Exception {
+    void rotationFailsIfItsCopyLacksAConcurrentRow() throws Exception {
         startMessage("ALTER TABLE source RENAME TO first_copy; CREATE TABLE source (id int, n bigint);"
                 + "INSERT INTO target TABLE first_copy;" + COPY);
         second.execute("INSERT INTO source VALUES (2, 20)");
-        assertThat(finishMessage()).isEmpty();
+        assertThat(finishMessage()).contains("C40001");
         assertRows("source", "2:20");
+        assertRows("target", "");
     }
 
     @ParameterizedTest

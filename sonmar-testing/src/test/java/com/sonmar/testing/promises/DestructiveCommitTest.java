@@ -48,19 +48,6 @@ class DestructiveCommitTest extends TwoSessionFixture {
     }
 
     @Test
-    void retriedPublicationKeepsItsTarget() throws SQLException {
-        first.execute(FIRST_INSERT);
-        first.execute(PUBLISH + "COMMIT");
-        first.assertFails("0A000", PUBLISH + "COMMIT");
-        assertRows("target", "1:10");
-
-        second.execute(SECOND_INSERT);
-        first.assertFails("0A000", PUBLISH + "COMMIT");
-        assertRows("target", "1:10");
-        assertRows("source", "2:20");
-    }
-
-    @Test
     void publicationBesideAWriteChangesNothing() throws SQLException {
         first.execute("INSERT INTO target VALUES (1, 10)");
         first.execute(PUBLISH);
@@ -70,84 +57,6 @@ class DestructiveCommitTest extends TwoSessionFixture {
 
         first.execute(PUBLISH + "COMMIT");
         assertRows("target", "2:20");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "TRUNCATE source",
-                "DROP TABLE source",
-                "ALTER TABLE source DROP n",
-                "SELECT 1; DELETE FROM source",
-                "SELECT 1; INSERT INTO source SELECT id, 0 FROM source",
-                "UPDATE source SET n = 0 WHERE -id IN (SELECT id FROM target); BEGIN; TRUNCATE source; COMMIT"
-            })
-    void retriedMessageRemovesNoUncopiedRow(String removal) throws SQLException {
-        first.execute(FIRST_INSERT);
-        first.execute(SET_KEY + COPY);
-        second.execute(SECOND_INSERT);
-        first.assertFails("0A000", SET_KEY + COPY + removal);
-        assertRows("source", "1:10 2:20");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE source", "SELECT 1; DELETE FROM source"})
-    void retriedMessageRemovesNoRowThatItsSkippedUpdateHasNotRead(String removal) throws SQLException {
-        String message = "UPDATE target SET n = source.n FROM source WHERE source.id = target.id;" + SET_KEY
-                + "INSERT INTO target VALUES (3, 0);" + removal;
-        first.execute(FIRST_INSERT + "INSERT INTO target VALUES (1, 0), (2, 0)");
-        first.execute(message);
-        first.execute(message);
-        second.execute(SECOND_INSERT);
-        first.assertFails("0A000", message);
-        assertRows("source", "2:20");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                SET_KEY + COPY + "TRUNCATE source",
-                FIRST_INSERT + SET_KEY + COPY + "TRUNCATE source",
-                "TRUNCATE source;" + FIRST_INSERT + "TABLE source;" + SET_KEY + COPY + "TRUNCATE source",
-                "DROP TABLE IF EXISTS source;" + CREATE_SOURCE + FIRST_INSERT + SET_KEY + COPY + "DROP TABLE source",
-                "CREATE TABLE first_copy AS TABLE source;" + SET_KEY
-                        + "INSERT INTO target TABLE first_copy; DROP TABLE first_copy"
-            })
-    void retriedCopyWithDestructiveDdlIsRefused(String message) throws SQLException {
-        first.execute(FIRST_INSERT);
-        first.execute(message);
-        for (int attempt = 0; attempt < 2; attempt++) {
-            first.assertFails("0A000", "DROP TABLE IF EXISTS first_copy;" + message);
-            assertRows("target", "1:10");
-        }
-    }
-
-    @Test
-    void retriedMessageRemovesItsOwnRows() throws SQLException {
-        String message = SET_KEY + COPY + "SELECT 1; DELETE FROM source";
-        first.execute(FIRST_INSERT);
-        for (int attempt = 0; attempt < 3; attempt++) {
-            first.execute(message);
-            assertRows("target", "1:10");
-        }
-    }
-
-    @Test
-    void messageKeepsARowThatArrivesAfterItsCopy() throws SQLException {
-        first.execute(FIRST_INSERT);
-        executeAtNextUpload(SECOND_INSERT, ".parquet");
-        first.assertFails("40003", COPY + "CALL sonmar.tier('target'); TRUNCATE source");
-        assertRows("source", "1:10 2:20");
-    }
-
-    @Test
-    void interruptedMigrationIsCompletedByItsRemainingStatement() throws SQLException {
-        String update = SET_KEY + "UPDATE source SET m = n;";
-        first.execute(FIRST_INSERT + "ALTER TABLE source ADD m bigint;" + update);
-        first.assertFails("0A000", update + "ALTER TABLE source DROP n");
-        assertRows("source", "1:10:10");
-        first.execute("ALTER TABLE source DROP n");
-        assertRows("source", "1:10");
     }
 
     @ParameterizedTest
@@ -167,25 +76,6 @@ class DestructiveCommitTest extends TwoSessionFixture {
     }
 
     @Test
-    void retryKeepsAColumnOfAReplacedSource() throws SQLException {
-        first.execute(SET_KEY + MIGRATION);
-        second.execute("DROP TABLE source;" + CREATE_SOURCE + SECOND_INSERT);
-        first.assertFails("0A000", SET_KEY + MIGRATION);
-        assertRows("source", "2:20");
-    }
-
-    @Test
-    void refusedRetryReloadsTheTableThatItsMessageTruncated() throws SQLException {
-        String message = "TRUNCATE target;" + SET_KEY + COPY + "DELETE FROM source";
-        first.execute(FIRST_INSERT);
-        first.execute(message);
-        second.execute("DROP TABLE source;" + CREATE_SOURCE + SECOND_INSERT);
-        first.assertFails("0A000", message);
-        assertRows("target", "1:10");
-        assertRows("source", "2:20");
-    }
-
-    @Test
     void writeFailsWithAValueForAColumnThatWasCopiedAndDropped() throws SQLException {
         second.execute("BEGIN; INSERT INTO target VALUES (3, 30);" + SECOND_INSERT);
         first.execute(MIGRATION);
@@ -194,35 +84,10 @@ class DestructiveCommitTest extends TwoSessionFixture {
         assertRows("target", "");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {SECOND_INSERT, "INSERT INTO source SELECT 2, 20 + count(*) FROM target"})
-    void retryCompletesALoadAfterAQueriedColumnIsDropped(String load) throws SQLException {
-        interruptBeforeAppend(SET_KEY + load);
-        second.execute("BEGIN; SELECT count(n) FROM source; ALTER TABLE source DROP n; COMMIT");
-        first.execute(SET_KEY + load);
-        assertRows("source", "2");
-    }
-
-    @Test
-    void retryStoresNoValueForAColumnThatWasCopiedAndDropped() throws SQLException {
-        interruptBeforeAppend(SET_KEY + SECOND_INSERT);
-        second.execute(MIGRATION);
-        first.assertFails("0A000", SET_KEY + SECOND_INSERT);
-        assertRows("source", "");
-    }
-
     @Test
     void writeSucceedsWithoutAValueForTheCopiedColumn() throws SQLException {
         second.execute("BEGIN; INSERT INTO source (id) VALUES (2)");
         first.execute(MIGRATION);
-        second.execute("COMMIT");
-        assertRows("source", "2");
-    }
-
-    @Test
-    void writeSucceedsAfterAPlainDropColumn() throws SQLException {
-        second.execute("BEGIN;" + SECOND_INSERT);
-        first.execute("ALTER TABLE source DROP n");
         second.execute("COMMIT");
         assertRows("source", "2");
     }

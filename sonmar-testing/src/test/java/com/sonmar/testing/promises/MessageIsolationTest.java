@@ -26,28 +26,18 @@ class MessageIsolationTest extends TwoSessionFixture {
                 SUM + COPY + "SELECT 1; DELETE FROM target WHERE id > 1",
                 SUM + COPY + "SELECT 1;" + RESET,
                 SUM + COPY + "SELECT 1; BEGIN;" + RESET + "; COMMIT",
-                SUM + COPY + "SELECT 1; INSERT INTO target SELECT id, 0 FROM target WHERE id > 1",
+                SUM + COPY + "DELETE FROM target WHERE id IN (SELECT id FROM target WHERE id > 1)",
                 CURSOR + COPY + "SELECT 1;" + RESET,
                 "TABLE target;" + COPY + "SELECT 1;" + RESET
             })
     void repeatableReadWriteChangesNoRowThatItsMessageHasNotRead(String message) throws Exception {
         second.execute("INSERT INTO target VALUES (1, 1), (2, 2)");
-        assertThat(runMessage(message, "INSERT INTO target VALUES (3, 3)")).contains("C40003");
-        assertRows("(SELECT * FROM target WHERE id > 1) kept", "2:2 3:3");
+        assertThat(runMessage(message, "UPDATE target SET n = 20 WHERE id = 2")).contains("C40001");
+        assertRows("target", "1:1 2:20");
+        assertRows("source", "");
 
-        assertThat(runMessage(message, "INSERT INTO source VALUES (3, 3)")).isEmpty();
-        assertRows("(SELECT * FROM target WHERE id > 1 AND n > 0) kept", "");
-    }
-
-    @Test
-    void repeatableReadWriteGroupFailsWholeBesideAWriter() throws Exception {
-        second.execute("INSERT INTO target VALUES (1, 1), (2, 2)");
-        String message = SUM + COPY + "DELETE FROM target WHERE id IN (SELECT id FROM target WHERE id > 1)";
-        assertThat(runMessage(message, "INSERT INTO target VALUES (3, 3)")).contains("C40001");
-        assertRows("target", "1:1 2:2 3:3");
-
-        assertThat(runMessage(message, "INSERT INTO source VALUES (3, 3)")).isEmpty();
-        assertRows("target", "1:6");
+        assertThat(runMessage(message, "INSERT INTO target VALUES (3, 3)")).isEmpty();
+        assertRows("(SELECT * FROM target WHERE id > 1 AND n > 0) kept", "3:3");
     }
 
     @ParameterizedTest

@@ -153,18 +153,6 @@ class SchemaCommitTest extends TwoSessionFixture {
         assertRows("source", "1:10");
     }
 
-    @Test
-    void retryDoesNotTruncateRowsThatItsFirstAttemptHasNotCopied() throws SQLException {
-        String transaction = MOVE.replace("BEGIN;", "BEGIN; SET sonmar.idempotency_key = 'move';");
-        first.execute("INSERT INTO source VALUES (1, 10)");
-        first.execute(transaction + "; COMMIT");
-        second.execute("INSERT INTO source VALUES (2, 20)");
-        first.execute(transaction);
-        first.assertFails("0A000", "COMMIT");
-        assertRows("source", "2:20");
-        assertRows("target", "1:10");
-    }
-
     /** The writer's pauses vary, so that some of its rows arrive during a commit. */
     @Test
     void losesNoRowThatRacesWithTheCommit() throws Exception {
@@ -176,7 +164,7 @@ class SchemaCommitTest extends TwoSessionFixture {
                     try {
                         first.execute(MOVE + "; COMMIT");
                     } catch (SQLException e) {
-                        assertThat(e.getSQLState()).as(e.getMessage()).isIn("40001", "40003");
+                        assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
                     }
                 }
             } finally {
@@ -186,13 +174,6 @@ class SchemaCommitTest extends TwoSessionFixture {
             first.execute(MOVE + "; COMMIT");
             assertRows("(SELECT count(*) FROM target) total", Integer.toString(expectedCount));
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE target", "ALTER TABLE target ADD COLUMN note text"})
-    void refusesOnConflictAfterAChangeOfItsTable(String definition) throws SQLException {
-        first.execute("BEGIN; " + definition);
-        first.assertFails("0A000", "INSERT INTO target VALUES (1, 10) ON CONFLICT DO NOTHING");
     }
 
     @Test

@@ -58,18 +58,13 @@ abstract class TwoSessionFixture {
 
     /** {@code expectedRows} has spaces between rows, in ascending order, and colons between values. */
     final void assertRows(String relation, String expectedRows) throws SQLException {
-        List<List<String>> rows = second.queryRows("SELECT * FROM " + relation + " ORDER BY 1");
-        assertThat(rows.stream().map(row -> String.join(":", row)).collect(Collectors.joining(" ")))
-                .as(relation)
-                .isEqualTo(expectedRows);
+        assertThat(formatRows(second, relation)).as(relation).isEqualTo(expectedRows);
     }
 
-    /** Registers the key of {@code write}, and fails its commit between two other writes. */
-    final void interruptBeforeAppend(String write) throws SQLException {
-        first.execute("CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
-        first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + write);
-        second.execute("DROP TABLE second_copy");
-        first.assertFails("40003", "COMMIT");
+    static String formatRows(SqlClient client, String relation) throws SQLException {
+        return client.queryRows("SELECT * FROM " + relation + " ORDER BY 1").stream()
+                .map(row -> String.join(":", row))
+                .collect(Collectors.joining(" "));
     }
 
     /** Imports one row into {@code table}, through a file in {@code directory}. */

@@ -3,6 +3,7 @@ package com.sonmar.gateway.schema;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
@@ -26,7 +27,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The check of a block's TRUNCATE whose cut has expired. */
-class CopiedTableGuardTest {
+class TableChangeDetectorTest {
     private static final TableDefinition TABLE = new TableDefinition(
             1, "target", List.of(new Column(1, "id", DataType.BIGINT, false)), List.of(), 1, List.of(), null);
 
@@ -52,26 +53,26 @@ class CopiedTableGuardTest {
 
     @Test
     void acceptsAnUnchangedTable() {
-        assertThatCode(() -> checkRemoval(new FixedCut(TABLE, 0))).doesNotThrowAnyException();
+        assertThat(isUnchanged(new FixedCut(TABLE, 0))).isTrue();
     }
 
     @Test
     void refusesAWrittenOrTruncatedTable() {
         for (FixedCut fresh : List.of(new FixedCut(TABLE, 1), new FixedCut(TABLE.withTruncateVersion(2), 0))) {
-            assertThatThrownBy(() -> checkRemoval(fresh)).hasMessageContaining("cut.retention");
+            assertThat(isUnchanged(fresh)).isFalse();
         }
     }
 
-    private static void checkRemoval(FixedCut fresh) {
+    private static boolean isUnchanged(FixedCut fresh) {
         try (ObjectStore objectStore =
                 new ObjectStore(new Settings(Map.of(ArchiveSettings.ENDPOINTS.key(), "http://127.0.0.1:1")))) {
-            new CopiedTableGuard(
-                            createExpiredService(CatalogStore.class),
-                            Reflection.newProxy(CutResolver.class, (_, _, _) -> fresh),
+            return new TableChangeDetector(
+                            createExpiredService(CutResolver.class),
                             createExpiredService(LogClient.class),
                             new Archive(objectStore))
-                    .checkUnchangedTables(
-                            Map.of(TABLE.id(), TableRead.ofRemoval(new FixedCut(TABLE, 0), TABLE.id(), 0)), _ -> 0);
+                    .isUnchanged(
+                            TableRead.findTable(new FixedCut(TABLE, 0), TABLE.id()).orElseThrow(),
+                            TableRead.findTable(fresh, TABLE.id()).orElseThrow());
         }
     }
 

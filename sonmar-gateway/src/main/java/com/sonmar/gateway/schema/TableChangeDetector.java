@@ -1,0 +1,83 @@
+package com.sonmar.gateway.schema;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.metadata.TableEntry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Finds whether a table's rows have changed between two cuts, which may be further apart than the commit shard remembers. */
+public record TableChangeDetector(CutResolver cuts, LogClient log, Archive archive) {
+    private static final Duration READ_WAIT = Duration.ofSeconds(1);
+
+    /** Returns false also if {@code earlier} has expired and a change cannot be ruled out. */
+    boolean isUnchanged(TableRead earlier, TableRead later) {
+        boolean hasSameLogVersion =
+                earlier.logVersion() != null && earlier.logVersion().equals(later.logVersion());
+        try (var _ = cuts.resolveRetainedCut(earlier.cut())) {
+            return !hasCatalogChange(earlier.entry(), later.entry())
+                    && (hasSameLogVersion || !hasLogEntry(earlier, later));
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return hasSameLogVersion
+                    && !isTruncated(earlier.entry(), later.entry())
+                    && (Objects.equals(earlier.entry().archive(), later.entry().archive())
+                            || archive.loadLedger(later.entry()).sources().isEmpty());
+        }
+    }
+
+    /**
+     * Returns whether a TRUNCATE or an import, which have no log entries, has changed the rows. Retention has none either, but it
+     * only removes rows, and keeps the ledger's sources.
+     */
+    boolean hasCatalogChange(TableEntry earlier, TableEntry later) {
+        return isTruncated(earlier, later)
+                || (!Objects.equals(earlier.archive(), later.archive())
+                        && readContentId(earlier) != readContentId(later)
+                        && !archive.loadLedger(earlier)
+                                .sources()
+                                .equals(archive.loadLedger(later).sources()));
+    }
+
+    private static boolean isTruncated(TableEntry earlier, TableEntry later) {
+        return earlier.definition().truncateVersion() != later.definition().truncateVersion();
+    }
+
+    private long readContentId(TableEntry table) {
+        return archive.loadSnapshot(table).getContentVersion().id();
+    }
+
+    private boolean hasLogEntry(TableRead earlier, TableRead later) {
+        List<Long> startPositions = earlier.cut().positions();
+        List<Long> endPositions = later.cut().positions();
+        return TaskGroup.mapConcurrently(
+                        IntStream.range(0, endPositions.size()).boxed().toList(),
+                        endPositions.size(),
+                        shard -> hasShardEntry(
+                                later.getTableId(), shard, startPositions.get(shard), endPositions.get(shard)))
+                .contains(true);
+    }
+
+    private boolean hasShardEntry(long tableId, int shard, long startPosition, long endPosition) {
+        for (long position = startPosition; position < endPosition; ) {
+            ReadResult result = Futures.getResult(
+                    log.read(new ReadRequest(shard, position, tableId, LogClient.MAX_PAYLOAD_BYTES, READ_WAIT)));
+            if (!result.entries().isEmpty()) {
+                return true;
+            }
+            position = result.nextPosition();
+        }
+        return false;
+    }
+}

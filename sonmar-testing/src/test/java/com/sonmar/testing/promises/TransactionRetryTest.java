@@ -1,0 +1,250 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.testing.SqlClient;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An idempotency key names its whole transaction: a retry changes nothing, or else runs all of it afresh. */
+class TransactionRetryTest extends TwoSessionFixture {
+    private static final String SET_KEY = "SET sonmar.idempotency_key = '$key';";
+    private static final String SET_SECOND_KEY = "SET sonmar.idempotency_key = '$key-second';";
+    private static final String COPY = SET_KEY + "INSERT INTO target TABLE source;";
+    private static final String LOAD = SET_KEY + "INSERT INTO source VALUES (3, 30);";
+    private static final String REBUILD = "TRUNCATE report; INSERT INTO report TABLE source;";
+    private static final String ALL_ROWS = """
+            SELECT 'source', row_to_json(source)::text FROM source UNION ALL SELECT 'target', row_to_json(target)::text FROM target
+            UNION ALL SELECT 'report', row_to_json(report)::text FROM report ORDER BY 1, 2""";
+
+    private final String key = UUID.randomUUID().toString();
+    private SqlClient client;
+
+    /** @param rowCounts of each statement that returns no rows */
+    private record Reply(List<Integer> rowCounts, boolean isDuplicate) {}
+
+    @BeforeEach
+    void openClient() throws SQLException {
+        client = database.openSimpleQueryClient();
+        client.execute("DROP TABLE IF EXISTS report; CREATE TABLE report (id int PRIMARY KEY, n bigint)");
+        client.execute("INSERT INTO source VALUES (1, 10), (2, 20); INSERT INTO target VALUES (1, 5), (9, 9)");
+    }
+
+    @AfterEach
+    void closeClient() throws SQLException {
+        client.close();
+    }
+
+    static Stream<String> listTransactions() {
+        return Stream.of(
+                COPY + "TRUNCATE source",
+                COPY + "SELECT 1; DELETE FROM source",
+                COPY + "INSERT INTO source SELECT id, 0 FROM source",
+                COPY + "UPDATE source SET n = source.n - target.n FROM target WHERE target.id = source.id",
+                COPY + "INSERT INTO report SELECT 9, max(id) FROM source",
+                COPY + SET_SECOND_KEY + "UPDATE source SET n = 0; DELETE FROM source WHERE id = 1",
+                COPY + "DELETE FROM report; INSERT INTO report TABLE target; DELETE FROM target",
+                COPY + "DROP TABLE source; CREATE TABLE source (id int PRIMARY KEY, n bigint)",
+                "TRUNCATE target;" + COPY + "TRUNCATE source",
+                "TRUNCATE target;" + COPY + "UPDATE target SET n = n * 100 WHERE id IN (SELECT id FROM source)",
+                "TRUNCATE target;" + COPY + "INSERT INTO target SELECT id + 1, n FROM source ON CONFLICT DO NOTHING",
+                "TRUNCATE target; INSERT INTO target TABLE source;" + SET_KEY + "INSERT INTO report TABLE target;"
+                        + SET_SECOND_KEY + "UPDATE target SET n = n + 1 WHERE to_timestamp(n) < now()",
+                "DELETE FROM target;" + COPY + "UPDATE target SET n = n + 1",
+                "UPDATE target SET n = 0;" + COPY + "DELETE FROM target WHERE n = 0",
+                "UPDATE source SET n = -n;" + COPY + "DELETE FROM source WHERE n < 0",
+                "UPDATE target SET n = target.n + source.n FROM source WHERE source.id = target.id;" + SET_KEY
+                        + "INSERT INTO target VALUES (3, 0); TRUNCATE source",
+                REBUILD + COPY + "DELETE FROM source",
+                REBUILD + "SELECT 1;" + SET_KEY + "INSERT INTO target TABLE report; TRUNCATE source",
+                REBUILD + "SELECT set_config('sonmar.idempotency_key', '$key', false);"
+                        + "INSERT INTO target TABLE source; TRUNCATE source",
+                LOAD + REBUILD + "TRUNCATE source",
+                LOAD + REBUILD + "UPDATE source SET n = 0",
+                "DROP TABLE report; CREATE TABLE report AS TABLE source;" + COPY + "TRUNCATE source",
+                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY,
+                "DROP TABLE report;" + SET_KEY + "CREATE TABLE report AS TABLE source; TRUNCATE source",
+                "CREATE TABLE first_copy AS TABLE source; TRUNCATE source;" + SET_KEY
+                        + "INSERT INTO source SELECT id, n + 1 FROM first_copy; DROP TABLE first_copy",
+                "CREATE TABLE first_copy (id int, n bigint);" + SET_KEY + "INSERT INTO first_copy TABLE source;"
+                        + "DROP TABLE report; ALTER TABLE first_copy RENAME TO report; DELETE FROM source",
+                "ALTER TABLE source ADD m bigint;" + SET_KEY
+                        + "UPDATE source SET m = n + 1; ALTER TABLE source DROP n; ALTER TABLE source RENAME m TO n",
+                "DEALLOCATE ALL; PREPARE copy_rows AS INSERT INTO target TABLE source;" + REBUILD + SET_KEY
+                        + "EXECUTE copy_rows; TRUNCATE source");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTransactions")
+    void retryOfACommittedTransactionChangesNothing(String transaction) throws SQLException {
+        assertThat(runScript(client, transaction).isDuplicate()).isFalse();
+        assertDuplicate(client, transaction);
+        second.execute("INSERT INTO source VALUES (7, 70); UPDATE target SET n = n + 1000");
+        assertDuplicate(client, transaction);
+        assertDuplicate(first, transaction);
+        assertDuplicate(first, "BEGIN;" + transaction + "; COMMIT");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTransactions")
+    void failedAttemptLeavesNothingAndItsRetryRunsAfresh(String transaction) throws SQLException {
+        List<List<String>> initialRows = second.queryRows(ALL_ROWS);
+        first.execute("CREATE TABLE second_copy (id int)");
+        runScript(first, "BEGIN;" + transaction + "; INSERT INTO second_copy VALUES (1)");
+        second.execute("DROP TABLE second_copy");
+        first.assertFails("42P01", "COMMIT");
+        assertThat(second.queryRows(ALL_ROWS)).isEqualTo(initialRows);
+
+        assertThat(runScript(client, transaction).isDuplicate()).isFalse();
+        assertThat(second.queryRows(ALL_ROWS)).isNotEqualTo(initialRows);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTransactions")
+    void overtakenAttemptChangesNothing(String transaction) throws SQLException {
+        runScript(first, "BEGIN;" + transaction);
+        runScript(client, transaction);
+        second.execute("INSERT INTO source VALUES (7, 70)");
+        List<List<String>> expectedRows = second.queryRows(ALL_ROWS);
+        try {
+            assertThat(runScript(first, "COMMIT").isDuplicate()).isTrue();
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
+        }
+        assertThat(second.queryRows(ALL_ROWS)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void retryReportsTheRecordedRowCounts() throws SQLException {
+        String reload = "DELETE FROM target WHERE id = 1; UPDATE target SET n = 0 WHERE n > 0;" + SET_KEY
+                + "INSERT INTO target VALUES (2, 2), (5, 5), (6, 6); DELETE FROM target WHERE n = 0";
+        for (SqlClient session : List.of(client, first, client)) {
+            assertThat(runScript(session, reload).rowCounts()).containsExactly(1, 1, 0, 3, 1);
+        }
+        assertThat(runScript(first, "BEGIN;" + reload + "; COMMIT").rowCounts()).endsWith(3, 1, 0);
+        assertRows("target", "2:2 5:5 6:6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                COPY + "DELETE FROM source",
+                COPY + "TRUNCATE source",
+                REBUILD + COPY,
+                SET_KEY + "INSERT INTO target VALUES (1, 1)"
+            })
+    void keyOfOtherStatementsIsRefused(String transaction) throws SQLException {
+        runScript(client, COPY);
+        assertRefused("22023", transaction);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN;" + COPY + "COMMIT; TRUNCATE source",
+                COPY + "COMMIT; DELETE FROM source",
+                COPY + "CALL sonmar.tier('target'); UPDATE source SET n = 0"
+            })
+    void laterTransactionOfTheMessageRemovesNoUncopiedRow(String message) throws SQLException {
+        runScript(client, message);
+        second.execute("INSERT INTO source VALUES (7, 70)");
+        assertRefused("55000", message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COPY, "DELETE FROM target;" + COPY, "TRUNCATE target;" + COPY})
+    void retryFailsAfterAnotherSessionsTruncate(String load) throws SQLException {
+        runScript(client, load);
+        second.execute("TRUNCATE target");
+        assertThatThrownBy(() -> runScript(client, load)).hasMessageContaining(key);
+        assertRefused("55000", load);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ON CONFLICT DO NOTHING", " ON CONFLICT (id) DO UPDATE SET n = target.n + 1"})
+    void retryFailsAfterItsSessionHasRepeatedADelete(String action) throws SQLException {
+        String load = SET_KEY + "INSERT INTO target TABLE source" + action;
+        client.execute("DELETE FROM target");
+        runScript(client, load);
+        assertDuplicate(client, load);
+
+        client.execute("DELETE FROM target");
+        assertRefused("55000", load);
+        assertRefused("55000", load);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        INSERT INTO target (id, n) VALUES (2, 20)         | ALTER TABLE target RENAME n TO m
+        INSERT INTO target VALUES (2, 20)                 | ALTER TABLE target DROP n
+        INSERT INTO target VALUES (2, 20)                 | ALTER TABLE target ADD m int
+        UPDATE target SET n = n + 1 WHERE id = 1          | ALTER TABLE target RENAME n TO m
+        DELETE FROM target WHERE n = 5                    | ALTER TABLE target DROP n
+        INSERT INTO target SELECT 2, count(n) FROM source | ALTER TABLE source DROP n
+        """)
+    void retryReportsItsRowCountAfterAlterTable(String write, String change) throws SQLException {
+        runScript(first, SET_KEY + write);
+        second.execute(change);
+        for (SqlClient session : List.of(first, client)) {
+            runScript(session, SET_KEY);
+            assertThat(assertDuplicate(session, write).rowCounts()).containsExactly(1);
+        }
+    }
+
+    @Test
+    void retryOfAFailedWriteFillsTheColumnThatHasItsNameNow() throws SQLException {
+        String write = SET_KEY + "INSERT INTO target (id, n) VALUES (2, 20);";
+        runScript(first, "BEGIN;" + write);
+        second.execute("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint");
+        second.execute("UPDATE target SET n = m");
+        first.assertFails("40001", "COMMIT");
+
+        runScript(first, write);
+        assertRows("(SELECT id, n FROM target) swapped", "1:5 2:20 9:9");
+    }
+
+    private Reply assertDuplicate(SqlClient session, String script) throws SQLException {
+        List<List<String>> expectedRows = second.queryRows(ALL_ROWS);
+        Reply reply = runScript(session, script);
+        assertThat(reply.isDuplicate()).as("whether %s is a duplicate", script).isTrue();
+        assertThat(second.queryRows(ALL_ROWS)).isEqualTo(expectedRows);
+        return reply;
+    }
+
+    private void assertRefused(String expectedState, String script) throws SQLException {
+        List<List<String>> expectedRows = second.queryRows(ALL_ROWS);
+        client.assertFails(expectedState, script.replace("$key", key));
+        assertThat(second.queryRows(ALL_ROWS)).isEqualTo(expectedRows);
+    }
+
+    private Reply runScript(SqlClient session, String script) throws SQLException {
+        List<Integer> rowCounts = new ArrayList<>();
+        try (Statement statement = session.connection().createStatement()) {
+            boolean hasRows = statement.execute(script.replace("$key", key));
+            boolean isDuplicate = false;
+            for (Throwable warning = statement.getWarnings();
+                    warning instanceof SQLException notice;
+                    warning = notice.getNextException()) {
+                isDuplicate |= notice.getMessage().contains(key);
+            }
+            for (; hasRows || statement.getUpdateCount() >= 0; hasRows = statement.getMoreResults()) {
+                if (!hasRows) {
+                    rowCounts.add(statement.getUpdateCount());
+                }
+            }
+            return new Reply(rowCounts, isDuplicate);
+        }
+    }
+}
