@@ -1,4 +1,4 @@
-# A failed message keeps its `TRUNCATE` (open)
+# A failed message keeps its `TRUNCATE`
 
 - **Found by:** a tester, which is a model.
 - **How it shows:** `TRUNCATE t; INSERT INTO t ...` in one message or pipeline leaves `t` empty if the `INSERT` fails. PostgreSQL rolls the message back.
@@ -19,4 +19,5 @@
 - **Tried and not kept:** Patches for these, with a write lock that is renewed during the load. The tester's scripts passed, except for the retries, which were not run. But waiting writers hold the gateway's
   append window, so a long load could stall the writes to all tables, and concurrent reloads would wait for each other's locks.
 - **Rejected:** Undoing committed DDL after the error: other sessions may have written meanwhile, and a crash would skip it. Truncating at the statement's log positions: a concurrent `UPDATE` would revive an old row.
-- **Test:** Expected failures in `MessageRollbackTest` and `DestructiveRetryTest` (a pipeline's retry). `ConcurrentMessageTest` and the other tests of `MessageRollbackTest` guard against the regressions.
+- **Fix:** [One commit for the whole message](../transaction-semantics.md), with no second evaluation. Concurrent rows are kept, or the commit fails with `40001`.
+- **Test:** `AtomicMessageTest.failedMessageOrPipelineLeavesNothing`. `ConcurrentMessageTest` and `TransactionRetryTest` guard against the regressions.
