@@ -83,7 +83,7 @@ class MessageFlowTest {
     void sendsNoTagOfUnacknowledgedGroup() throws IOException {
         assertThat(client.runQuery("insert 1; insert -1")).containsExactly("E:40003", "Z:I");
         assertThat(client.runQuery("insert -1; series 1; insert 1"))
-.containsExactly("C:INSERT 0 1", "T", "D:0", "C:SELECT 1", "E:40003", "Z:I");
+                .containsExactly("C:INSERT 0 1", "T", "D:0", "C:SELECT 1", "E:40003", "Z:I");
         client.sendExtended("insert 1", 0);
         client.sendMessage('P', "named", "insert 2", (short) 0);
         client.sendExtended("insert -1", 0);

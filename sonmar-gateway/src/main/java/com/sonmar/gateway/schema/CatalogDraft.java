@@ -1,9 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.function.Supplier;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
@@ -11,8 +7,12 @@ import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /** A catalog version with edits that are not committed. Each edit counts as one version, as it will in the commit. */
 final class CatalogDraft {

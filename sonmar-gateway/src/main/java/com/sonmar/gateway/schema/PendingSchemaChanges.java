@@ -1,7 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -24,8 +22,10 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +129,8 @@ public final class PendingSchemaChanges {
                 .flatMap(id -> TableRead.findTable(cut, id).stream())
                 .toList();
         if (!editedIds.isEmpty()) {
-            steps.add(new Step(change, changedTables, isTruncate && !isLast ? createBoundaries(changedTables) : List.of()));
+            steps.add(new Step(
+                    change, changedTables, isTruncate && !isLast ? createBoundaries(changedTables) : List.of()));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -209,7 +210,8 @@ public final class PendingSchemaChanges {
         for (Step step : steps) {
             for (TruncateBoundary boundary : step.boundaries()) {
                 try {
-                    pinsByBoundary.put(boundary, cuts.resolveRetainedCut(boundary.table().cut()));
+                    pinsByBoundary.put(
+                            boundary, cuts.resolveRetainedCut(boundary.table().cut()));
                 } catch (SonmarException e) {
                     if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                         throw e;
@@ -252,14 +254,20 @@ public final class PendingSchemaChanges {
         try (PinnedCut fresh = cuts.resolveFreshCut()) {
             Catalog next = getCatalog(fresh);
             Map<Long, TableRead> changedTablesById = mapFirstChanges(steps);
-            pinsByBoundary.keySet().forEach(boundary -> changedTablesById.remove(boundary.table().getTableId()));
-            Set<Long> idsChangedBeforeRead = mapFirstChanges(steps.subList(0, stepCountAtLastRead)).keySet();
+            pinsByBoundary
+                    .keySet()
+                    .forEach(boundary ->
+                            changedTablesById.remove(boundary.table().getTableId()));
+            Set<Long> idsChangedBeforeRead =
+                    mapFirstChanges(steps.subList(0, stepCountAtLastRead)).keySet();
             return removalGuard.createConditions(
                     fresh,
                     next,
                     changedTablesById.values().stream()
                             .filter(table -> isReplaced(
-                                    table.entry().definition(), next, idsChangedBeforeRead.contains(table.getTableId())))
+                                    table.entry().definition(),
+                                    next,
+                                    idsChangedBeforeRead.contains(table.getTableId())))
                             .toList());
         }
     }

@@ -13,7 +13,6 @@ import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

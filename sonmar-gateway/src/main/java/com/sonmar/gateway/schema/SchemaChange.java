@@ -1,8 +1,8 @@
 package com.sonmar.gateway.schema;
 
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.SchemaCommand;
 
 /** One statement of a transaction that changes the catalog. It refers to relations by name, so it applies to any catalog version. */
 public sealed interface SchemaChange {

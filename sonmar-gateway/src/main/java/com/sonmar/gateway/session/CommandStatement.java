@@ -10,7 +10,6 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
-import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.PreparedStatements;
 import com.sonmar.pgwire.ResultColumn;
@@ -98,8 +97,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
             case Command.NoOperation(String tag) -> new StatementResult.Completion(tag);
             case Command.DeclareCursor _, Command.Prepare _, Command.Execute _ ->
                 throw new IllegalStateException(command + " has a statement class of its own");
-            case SchemaCommand change ->
-                new SchemaStatements(session).runCommand(change);
+            case SchemaCommand change -> new SchemaStatements(session).runCommand(change);
         };
     }
 

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;

@@ -23,7 +23,6 @@ import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
-import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.union.Cut;

@@ -248,7 +248,9 @@ final class PlannedStatement implements SessionStatement {
                 variables.isOn(SessionVariable.CACHE) && overlaid.isEmpty(),
                 new QueryStatistics.Statement(session.getUserId(), shapeHash, sql));
         return new SessionCalls(session)
-                .runPlan(overlaid.orElse(plan), runnable -> session.getServices().queryRunner().run(runnable, cut, options));
+                .runPlan(
+                        overlaid.orElse(plan),
+                        runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }
 
     /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */
@@ -277,10 +279,22 @@ final class PlannedStatement implements SessionStatement {
             try {
                 cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
             } catch (SqlException e) {
-                throw new PositionedException(e, e.getPosition(sql));
+                return checkPrivileges(
+                        planRetry(catalog).orElseThrow(() -> new PositionedException(e, e.getPosition(sql))));
             }
         }
         return checkPrivileges(cachedPlan.bound());
+    }
+
+    /** The plan is not cached, since it holds only for the current idempotency key. */
+    private Optional<BoundStatement> planRetry(Catalog catalog) {
+        try {
+            return new CommittedCatalogs(session)
+                    .findCatalog(statement, catalog)
+                    .map(this::planWithCatalog);
+        } catch (SqlException _) {
+            return Optional.empty();
+        }
     }
 
     private @Nullable String findLiteralTimeZone() {

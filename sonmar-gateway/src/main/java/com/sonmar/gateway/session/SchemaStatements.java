@@ -1,25 +1,18 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.schema.SchemaChange;
-import com.sonmar.pgwire.StatementResult;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.coordinator.PinnedCut;
-import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.gateway.security.AccountEdits;
-import com.sonmar.gateway.security.Permissions;
-import com.sonmar.ingest.WriteCommand;
-import com.sonmar.ingest.WriteOptions;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SourceCommand;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Adds DDL to the session's transaction. */

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.metadata.Catalog;

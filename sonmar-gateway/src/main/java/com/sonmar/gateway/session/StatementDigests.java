@@ -1,15 +1,15 @@
 package com.sonmar.gateway.session;
 
-import java.util.regex.Pattern;
-import com.sonmar.gateway.schema.SchemaChange;
-import com.sonmar.gateway.security.AccountEdits;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.sql.statement.DataStatement;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies a statement across the attempts of an idempotency key. The digests are stored. */

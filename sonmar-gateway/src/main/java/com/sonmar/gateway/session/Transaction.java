@@ -2,10 +2,6 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.ingest.CommitOutcome;
-import com.sonmar.gateway.schema.SchemaChange;
-import java.util.Iterator;
-import java.util.Optional;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -14,23 +10,19 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.gateway.security.User;
+import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
-import com.sonmar.ingest.WriteOutcome;
 import com.sonmar.ingest.WriteTransaction;
-import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.TransactionStatus;
-import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,7 +256,9 @@ final class Transaction {
     void addSchemaChange(@Nullable String tag, SchemaChange change, Consumer<String> notices) {
         hasRunQuery |= isInBlock();
         WriteTransaction buffer = getWrites();
-        schemaChanges.addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices).forEach(retryHistory::checkRowsCopied);
+        schemaChanges
+                .addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices)
+                .forEach(retryHistory::checkRowsCopied);
         buffer.addSchemaStatement(StatementDigests.digestSchemaChange(change));
         if (tag != null) {
             changes.add(new SchemaStatement(tag));

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.PinnedCut;

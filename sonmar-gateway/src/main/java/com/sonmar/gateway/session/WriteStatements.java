@@ -1,21 +1,18 @@
 package com.sonmar.gateway.session;
 
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
-import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.ingest.format.InputFormat;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;

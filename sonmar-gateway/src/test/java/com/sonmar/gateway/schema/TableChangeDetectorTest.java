@@ -1,9 +1,7 @@
 package com.sonmar.gateway.schema;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
@@ -18,7 +16,6 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.JoinSideCache.TableVersion;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.Cut;
 import java.util.List;
@@ -71,7 +68,8 @@ class TableChangeDetectorTest {
                             createExpiredService(LogClient.class),
                             new Archive(objectStore))
                     .isUnchanged(
-                            TableRead.findTable(new FixedCut(TABLE, 0), TABLE.id()).orElseThrow(),
+                            TableRead.findTable(new FixedCut(TABLE, 0), TABLE.id())
+                                    .orElseThrow(),
                             TableRead.findTable(fresh, TABLE.id()).orElseThrow());
         }
     }

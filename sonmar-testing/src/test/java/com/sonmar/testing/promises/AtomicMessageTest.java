@@ -1,12 +1,11 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.sonmar.metadata.CatalogStore;
-import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.testing.SqlClient;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message or pipeline without BEGIN is one transaction, with its DDL, and reads its own changes. */
 class AtomicMessageTest extends TwoSessionFixture {
@@ -163,9 +161,11 @@ class AtomicMessageTest extends TwoSessionFixture {
     @Test
     void scriptBeyondTheSizeOfAMetadataTransactionIsRefusedWhole() throws SQLException {
         String comment = "x".repeat(100_000);
-        client.assertFails("54000", IntStream.range(0, 12)
-                .mapToObj(index -> "COMMENT ON TABLE target IS '" + comment + index + "'")
-                .collect(Collectors.joining(";")));
+        client.assertFails(
+                "54000",
+                IntStream.range(0, 12)
+                        .mapToObj(index -> "COMMENT ON TABLE target IS '" + comment + index + "'")
+                        .collect(Collectors.joining(";")));
         assertThat(second.queryValue("SELECT obj_description('target'::regclass)"))
                 .isNull();
     }
@@ -184,11 +184,7 @@ class AtomicMessageTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "DELETE FROM source WHERE id IN (SELECT id FROM target)",
-                "SELECT 1; DELETE FROM source"
-            })
+    @ValueSource(strings = {"DELETE FROM source WHERE id IN (SELECT id FROM target)", "SELECT 1; DELETE FROM source"})
     void repeatableReadMoveRemovesItsCopiedRows(String removal) throws SQLException {
         client.execute(REPEATABLE_READ);
         client.execute("INSERT INTO target TABLE source;" + removal);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.sonmar.metadata.CatalogStore;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.gateway.WireClient;
 import com.sonmar.union.Cut;
