@@ -34,7 +34,6 @@ public final class Catalog {
     private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
     private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
     private final Map<String, CatalogObject.Account> accountsByName = new LinkedHashMap<>();
-    private final List<CatalogObject.WriteLock> writeLocks = new ArrayList<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
         this(
@@ -89,8 +88,6 @@ public final class Catalog {
         for (CatalogObject object : catalog.objectsById.values()) {
             if (object instanceof CatalogObject.Account account) {
                 catalog.accountsByName.put(account.name(), account);
-            } else if (object instanceof CatalogObject.WriteLock lock) {
-                catalog.writeLocks.add(lock);
             }
         }
         return catalog;
@@ -176,14 +173,6 @@ public final class Catalog {
 
     public List<CatalogObject.KafkaSource> getKafkaSources() {
         return listObjects(CatalogObject.KafkaSource.class);
-    }
-
-    public List<CatalogObject.WriteLock> getWriteLocks() {
-        return Collections.unmodifiableList(writeLocks);
-    }
-
-    public boolean isWriteLocked(long tableId) {
-        return !writeLocks.isEmpty() && writeLocks.stream().anyMatch(lock -> lock.tableId() == tableId);
     }
 
     public List<IdleGroup> getIdleGroups() {

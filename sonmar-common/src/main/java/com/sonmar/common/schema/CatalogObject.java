@@ -129,10 +129,6 @@ public sealed interface CatalogObject {
         }
     }
 
-    /**
-     * Delays the writes to a table while a commit checks that it may drop, truncate or replace it.
-     *
-     * @param hasNoWrites whether the holder's transaction has no write, and thus has stored no copy of the table
-     */
+    /** Releases up to 0.3.0 stored it during a commit. It has no effect. */
     record WriteLock(long id, long tableId, boolean hasNoWrites) implements CatalogObject {}
 }

@@ -5,7 +5,6 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -119,11 +118,10 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
         return (minHeapBytes - Math.min(RESERVED_HEAP_BYTES, minHeapBytes / 3)) / 3 * 2;
     }
 
-    /** Accepts a barrier's version, a removal, the lock that may precede a drop, and a change of an account that adds no grant. */
+    /** Accepts a barrier's version, a removal, and a change of an account that adds no grant. */
     private static boolean isExempt(CatalogEdit edit, Catalog latest) {
         return switch (edit.object()) {
             case null -> edit.entry() == null;
-            case CatalogObject.WriteLock _ -> true;
             case Account account ->
                 latest.findAccount(account.name())
                         .map(previous -> hasAllGrants(previous, account))

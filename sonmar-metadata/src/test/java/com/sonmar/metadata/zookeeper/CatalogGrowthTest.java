@@ -18,7 +18,6 @@ import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
-import com.sonmar.metadata.WriteLocks;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.IntSummaryStatistics;
@@ -145,7 +144,6 @@ class CatalogGrowthTest extends SingleServerTest {
         assertThat(repeatUntilRefused(store, largeChange)).isBetween(15, 21);
         assertThat(repeatUntilRefused(store, smallChange)).isGreaterThan(50);
         assertThat(repeatUntilRefused(store, tiering)).isGreaterThan(30);
-        new WriteLocks(store).addLocks(List.of(droppedId));
         store.dropTable(droppedId);
 
         CatalogStore expiry = client.getCatalogStore();
@@ -173,16 +171,11 @@ class CatalogGrowthTest extends SingleServerTest {
         storeObject(store, new Account(reader.id(), "reader", "new", false, reader.grants()));
         storeObject(store, new Account(reader.id(), "reader", "new", false, Map.of()));
         storeObject(store, new Account(version + 4, Account.PUBLIC_NAME, null, false, Map.of()));
-        WriteLocks locks = new WriteLocks(store);
-        List<CatalogObject.WriteLock> held =
-                List.copyOf(locks.addLocks(List.of(tableId)).getWriteLocks());
         store.dropTable(tableId);
-        locks.removeLocks(held);
-        locks.removeLocks(held);
 
-        assertThat(store.readLatest().getVersion()).isEqualTo(version + 8);
+        assertThat(store.readLatest().getVersion()).isEqualTo(version + 5);
         assertThat(repeatUntilRefused(store, () -> storeObject(store, reader))).isZero();
-        Account writer = new Account(version + 9, "writer", null, false, Map.of());
+        Account writer = new Account(version + 6, "writer", null, false, Map.of());
         assertThat(repeatUntilRefused(store, () -> storeObject(store, writer))).isZero();
     }
 

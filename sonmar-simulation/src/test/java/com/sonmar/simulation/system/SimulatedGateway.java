@@ -13,7 +13,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.GatewaySettings;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
-import com.sonmar.gateway.schema.CopiedTableGuard;
+import com.sonmar.gateway.schema.TableChangeDetector;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
@@ -87,7 +87,7 @@ final class SimulatedGateway implements AutoCloseable {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
-                new CopiedTableGuard(metadata.getCatalogStore(), coordinator.getCutResolver(), log, archive),
+                new TableChangeDetector(coordinator.getCutResolver(), log, archive),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
