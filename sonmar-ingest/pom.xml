@@ -35,6 +35,13 @@
     </dependency>
     <dependency>
       <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-execution</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
       <artifactId>sonmar-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

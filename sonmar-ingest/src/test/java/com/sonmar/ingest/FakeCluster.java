@@ -1,54 +1,82 @@
 package com.sonmar.ingest;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.reflect.Reflection;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.execution.InMemoryFragmentRunner;
+import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
-import com.sonmar.log.CutRound;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.DataEntry;
-import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.log.ReadRequest;
-import com.sonmar.log.ReadResult;
-import com.sonmar.log.RequestRegistration;
-import com.sonmar.log.TableListing;
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.Cut;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** An in-memory log whose appends a test can intercept, with the catalog, cuts and queries that a gateway needs. */
-final class FakeCluster implements LogClient, CutResolver, QueryRunner {
-    static final int SHARD_COUNT = 4;
+/** An in-memory log whose commits a test can intercept, with the catalog, cuts and queries that a gateway needs. */
+public final class FakeCluster implements CutResolver, QueryRunner {
+    public static final int SHARD_COUNT = 4;
 
-    final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
-    volatile Function<AppendRequest, CompletableFuture<AppendResult>> appendHandler = log::append;
-    final AtomicLong oldCutPinCount = new AtomicLong();
-    volatile boolean oldCutsExpired;
-    volatile String expiredLogKey = "";
+    public final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
+    /** The calls of {@link #client}, by method name. */
+    public final Multiset<String> calls = ConcurrentHashMultiset.create();
+
+    public volatile Function<CommitRequest, CompletableFuture<CommitResult>> commitHandler = log::commit;
+    public volatile Function<LogPart, CompletableFuture<StagedPart>> stageHandler = log::stagePart;
+    public volatile boolean oldCutsExpired;
+
+    /** The log, with the handlers in place of its methods. */
+    public final LogClient client = Reflection.newProxy(LogClient.class, (_, method, arguments) -> {
+        calls.add(method.getName());
+        return switch (method.getName()) {
+            case "commit" -> commitHandler.apply((CommitRequest) arguments[0]);
+            case "stageParts" ->
+                ((List<?>) arguments[0])
+                        .stream()
+                                .map(part -> stageHandler.apply((LogPart) part))
+                                .toList();
+            default -> method.invoke(log, arguments);
+        };
+    });
+
     private final AtomicLong clock = new AtomicLong();
-    private volatile Catalog latestCatalog = Catalog.EMPTY;
+    private final List<Catalog> catalogs = new CopyOnWriteArrayList<>(List.of(Catalog.EMPTY));
     private volatile Catalog adoptedCatalog = Catalog.EMPTY;
 
     private record FakePin(Cut cut, Catalog catalog) implements PinnedCut {
@@ -67,82 +95,104 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     }
 
     /** Replaces the tables as another gateway's DDL does: this gateway's catalog is stale until its next cut. */
-    void setTables(TableDefinition... tables) {
-        long version = latestCatalog.getVersion() + 1;
-        latestCatalog = new Catalog(
+    public void setTables(TableDefinition... tables) {
+        long version = getNextVersion();
+        catalogs.add(new Catalog(
                 version,
                 version,
-                Stream.of(tables)
-                        .map(table -> new TableEntry(table, List.of(), null, false))
-                        .toList());
+                Stream.of(tables).map(FakeCluster::createEntry).toList()));
         log.writeBarrier(version).join();
     }
 
-    List<DataEntry> readEntries(TableDefinition table, int shard) {
+    public static TableEntry createEntry(TableDefinition table) {
+        return new TableEntry(table, List.of(), null, false);
+    }
+
+    public long getNextVersion() {
+        return catalogs.size();
+    }
+
+    public List<DataEntry> readEntries(TableDefinition table, int shard) {
         return log.read(new ReadRequest(shard, 0, table.id(), Integer.MAX_VALUE, Duration.ZERO))
                 .join()
                 .entries();
     }
 
-    List<List<Object>> readRows(TableDefinition table) {
-        return readRows(table, resolveFreshCut().getCut()).stream()
-                .map(row -> row.batch().columns().stream()
-                        .map(column -> column.getObject(row.row()))
-                        .toList())
+    /** Returns the row count of each of the table's entries. */
+    public List<Long> listEntryRowCounts(TableDefinition table) {
+        return IntStream.range(0, SHARD_COUNT)
+                .boxed()
+                .flatMap(shard -> readEntries(table, shard).stream())
+                .map(DataEntry::rowCount)
                 .toList();
     }
 
-    private List<RowReference> readRows(TableDefinition table, Cut cut) {
-        Map<Object, RowReference> rows = new LinkedHashMap<>();
+    public List<List<Object>> readRows(TableDefinition table) {
+        return readRows(table, resolveFreshCut());
+    }
+
+    public List<List<Object>> runQuery(PlanNode plan, PinnedCut cut) {
+        return run(plan, cut, new QueryOptions(null, "UTC", false)).readAll().stream()
+                .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(row -> getRow(batch, row)))
+                .toList();
+    }
+
+    private List<List<Object>> readRows(TableDefinition table, PinnedCut cut) {
+        long truncateVersion = cut.getCatalog()
+                .findTable(table.id())
+                .map(entry -> entry.definition().truncateVersion())
+                .orElse(0L);
+        Map<Object, List<Object>> rows = new LinkedHashMap<>();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            long end = cut.positions().get(shard);
-            readEntries(table, shard).stream()
-                    .filter(entry -> entry.position() < end)
-                    .forEach(entry -> {
-                        RowChanges changes = RowChanges.decode(table, entry.payload());
-                        for (int row = 0; row < changes.getRowCount(); row++) {
-                            Object key = table.isKeyed() ? RowKey.of(table, changes.rows(), row) : rows.size();
-                            rows.put(key, changes.isDelete(row) ? null : new RowReference(changes.rows(), row));
-                        }
-                    });
+            for (DataEntry entry : readEntries(table, shard)) {
+                if (entry.position() < cut.getCut().positions().get(shard)) {
+                    RowChanges changes = RowChanges.decode(table.withTruncateVersion(truncateVersion), entry);
+                    for (int index = 0; index < changes.getRowCount(); index++) {
+                        List<Object> row = getRow(changes.rows(), index);
+                        Object key = table.isKeyed()
+                                ? table.primaryKey().stream().map(row::get).toList()
+                                : rows.size();
+                        rows.put(key, changes.isDelete(index) ? null : row);
+                    }
+                }
+            }
         }
         return rows.values().stream().filter(Objects::nonNull).toList();
     }
 
-    @Override
-    public BatchStream run(PlanNode plan, PinnedCut cut, QueryOptions options) {
-        EvaluationContext context = new EvaluationContext(
-                cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
-        return BatchStream.of(List.of(evaluatePlan(plan, cut.getCut(), context)));
+    private static List<Object> getRow(Batch batch, int row) {
+        return batch.columns().stream().map(column -> column.getObject(row)).toList();
     }
 
-    private Batch evaluatePlan(PlanNode plan, Cut cut, EvaluationContext context) {
-        return switch (plan) {
-            case PlanNode.Scan scan ->
-                RowReference.gatherRows(scan.table().getColumnTypes(), readRows(scan.table(), cut))
-                        .selectColumns(scan.columns());
-            case PlanNode.Filter filter ->
-                ExpressionCompiler.compileFilter(filter.predicate(), context)
-                        .apply(evaluatePlan(filter.input(), cut, context));
-            case PlanNode.Project project ->
-                CutEvaluator.evaluateExpressions(
-                        project.expressions(), evaluatePlan(project.input(), cut, context), context);
-            case PlanNode.Values values ->
-                Batch.concatenate(
-                        values.types(),
-                        values.rows().stream()
-                                .map(row -> CutEvaluator.evaluateExpressions(row, new Batch(List.of(), 1), context))
-                                .toList());
-            default -> throw new UnsupportedOperationException(plan.toString());
-        };
+    /** A scan must follow the definition that its table has at the cut. */
+    @Override
+    public BatchStream run(PlanNode plan, PinnedCut cut, QueryOptions options) {
+        Map<Long, List<Batch>> batchesByTableId = new HashMap<>();
+        for (TableDefinition table : Plans.listScannedTables(plan)) {
+            assertThat(cut.getCatalog().getTable(table.id()).definition().hasSameLayout(table))
+                    .isTrue();
+            List<List<Object>> rows = readRows(table, cut);
+            List<Vector> columns = new ArrayList<>();
+            for (DataType type : table.getColumnTypes()) {
+                VectorBuilder builder = new VectorBuilder(type, rows.size());
+                rows.forEach(row -> builder.appendObject(row.get(columns.size())));
+                columns.add(builder.build());
+            }
+            batchesByTableId.put(table.id(), rows.isEmpty() ? List.of() : List.of(new Batch(columns, rows.size())));
+        }
+        EvaluationContext context = new EvaluationContext(
+                cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
+        return new PlanExecutor(new InMemoryFragmentRunner(batchesByTableId), (_, _) -> List.of(), context, 1L << 30)
+                .execute(plan);
     }
 
     @Override
     public PinnedCut resolveFreshCut() {
-        adoptedCatalog = latestCatalog;
+        calls.add("resolveFreshCut");
+        Catalog catalog = catalogs.getLast();
+        adoptedCatalog = catalog;
         return new FakePin(
-                new Cut(adoptedCatalog.getVersion(), log.runCutRound().join().positions(), clock.incrementAndGet()),
-                adoptedCatalog);
+                new Cut(catalog.getVersion(), log.runCutRound().join().positions(), clock.incrementAndGet()), catalog);
     }
 
     @Override
@@ -150,8 +200,7 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
         if (oldCutsExpired) {
             throw SqlState.SNAPSHOT_TOO_OLD.toException("the cut has expired");
         }
-        oldCutPinCount.incrementAndGet();
-        return new FakePin(cut, latestCatalog);
+        return new FakePin(cut, catalogs.get((int) cut.catalogVersion()));
     }
 
     @Override
@@ -165,61 +214,15 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     }
 
     @Override
-    public int getShardCount() {
-        return SHARD_COUNT;
-    }
-
-    @Override
-    public CompletableFuture<AppendResult> append(AppendRequest request) {
-        return appendHandler.apply(request);
-    }
-
-    @Override
-    public CompletableFuture<RequestRegistration> registerRequest(String key, RequestRegistration registration) {
-        return log.registerRequest(toStoredKey(key), registration);
-    }
-
-    @Override
-    public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
-        return log.findRegistration(toStoredKey(idempotencyKey));
-    }
-
-    private String toStoredKey(String key) {
-        return key.equals(expiredLogKey) ? "renewed:" + key : key;
-    }
-
-    @Override
-    public CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part) {
-        return log.findPartRowCount(shard, part);
-    }
-
-    @Override
-    public CompletableFuture<CutRound> runCutRound() {
-        return log.runCutRound();
-    }
-
-    @Override
-    public CompletableFuture<Void> writeBarrier(long catalogVersion) {
-        return log.writeBarrier(catalogVersion);
-    }
-
-    @Override
-    public CompletableFuture<ReadResult> read(ReadRequest request) {
-        return log.read(request);
-    }
-
-    @Override
-    public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
-        return log.listTables(shard, fromPosition);
-    }
-
-    @Override
-    public CompletableFuture<Long> readTrimPosition(int shard) {
-        return log.readTrimPosition(shard);
-    }
-
-    @Override
-    public CompletableFuture<Void> trim(int shard, long position) {
-        return log.trim(shard, position);
+    public CommitResult commitSchemaChange(
+            Function<Catalog, List<CatalogEdit>> createEdits, Function<Barrier, CommitResult> commitRecord) {
+        long version = getNextVersion();
+        Catalog next = catalogs.getLast().withEdits(version, version, createEdits.apply(catalogs.getLast()));
+        CommitResult result = commitRecord.apply(new Barrier(version, version, new byte[0]));
+        if (result instanceof CommitResult.Committed) {
+            catalogs.add(next);
+            adoptedCatalog = next;
+        }
+        return result;
     }
 }

@@ -55,6 +55,8 @@ record EventsEndpoint(SessionServices services) {
         } catch (SonmarException e) {
             throw switch (e.getState()) {
                 case UNDEFINED_TABLE -> new HttpFailure(HttpURLConnection.HTTP_NOT_FOUND, e.getState(), e.getMessage());
+                case OBJECT_NOT_IN_PREREQUISITE_STATE ->
+                    new HttpFailure(HttpURLConnection.HTTP_CONFLICT, e.getState(), e.getMessage());
                 case PROGRAM_LIMIT_EXCEEDED ->
                     new HttpFailure(HttpURLConnection.HTTP_ENTITY_TOO_LARGE, e.getState(), e.getMessage());
                 default -> e;

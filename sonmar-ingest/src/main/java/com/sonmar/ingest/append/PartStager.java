@@ -87,8 +87,7 @@ public final class PartStager {
             return;
         }
         Futures.checkInterrupted();
-        List<CompletableFuture<StagedPart>> call =
-                unsentParts.stream().map(log::stagePart).toList();
+        List<CompletableFuture<StagedPart>> call = log.stageParts(unsentParts);
         results.addAll(call);
         unsentParts = new ArrayList<>();
         unsentBytes = 0;

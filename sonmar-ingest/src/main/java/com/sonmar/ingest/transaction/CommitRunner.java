@@ -81,10 +81,8 @@ final class CommitRunner {
     }
 
     private Map<String, byte[]> sendUntilAccepted() {
-        if (needsReplay(catalog)) {
+        if (!isValidAtCachedCatalog()) {
             refreshTables(false);
-        } else {
-            checkCatalog(catalog);
         }
         long deadlineNanos = 0;
         for (int round = 1; ; round++) {
@@ -107,6 +105,16 @@ final class CommitRunner {
                 deadlineNanos = System.nanoTime() + context.conflictTimeout().toNanos();
             }
         }
+    }
+
+    /** The cached catalog may be older than the plans, so only a fresh one decides a failure. */
+    private boolean isValidAtCachedCatalog() {
+        try {
+            checkCatalog(catalog);
+        } catch (SonmarException e) {
+            return false;
+        }
+        return !needsReplay(catalog);
     }
 
     private void handleRefusal(CommitResult.Refused refused, int round) {

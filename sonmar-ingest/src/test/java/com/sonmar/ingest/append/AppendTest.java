@@ -1,10 +1,9 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -14,20 +13,26 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.ingest.FakeCluster;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
-import com.sonmar.log.AppendResult;
 import com.sonmar.log.DataEntry;
-import com.sonmar.log.entry.RowChanges;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AppendTest extends WriteFixture {
@@ -45,22 +50,15 @@ class AppendTest extends WriteFixture {
 
     @Test
     void keepsRowOrderAcrossTheEntriesOfAShard() {
-        Set<Integer> busyShards = ConcurrentHashMap.newKeySet();
-        cluster.appendHandler = request -> {
-            assertThat(busyShards.add(request.shard()))
-                    .as("one entry in flight per shard")
-                    .isTrue();
-            return CompletableFuture.supplyAsync(
-                    () -> {
-                        busyShards.remove(request.shard());
-                        return cluster.log.append(request).join();
-                    },
-                    CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));
-        };
+        // Earlier parts take longer, so they get higher staging indexes.
+        AtomicInteger delayMillis = new AtomicInteger(100);
+        cluster.stageHandler = part -> CompletableFuture.supplyAsync(
+                () -> cluster.log.stagePart(part).join(),
+                CompletableFuture.delayedExecutor(delayMillis.addAndGet(-8), TimeUnit.MILLISECONDS));
         String text = IntStream.range(0, SEVERAL_CHUNKS_ROW_COUNT)
                 .mapToObj(row -> row % 10 + "," + row + "\n")
                 .collect(Collectors.joining("", "id,n\n", ""));
-        assertThat(gateway.execute(createLoad(COUNTERS, new InputFormat.Csv(), text), NO_KEY))
+        assertThat(executeWrite(gateway, createLoad(COUNTERS, new InputFormat.Csv(), text), NO_KEY))
                 .isEqualTo(SEVERAL_CHUNKS_ROW_COUNT);
         assertThat(IntStream.range(0, FakeCluster.SHARD_COUNT)
                         .map(shard -> cluster.readEntries(COUNTERS, shard).size())
@@ -83,32 +81,7 @@ class AppendTest extends WriteFixture {
     }
 
     @Test
-    void retryOnAnotherGatewayCompletesAPartialWriteOnce() {
-        for (TableDefinition table : List.of(EVENTS, UNBUCKETED)) {
-            AtomicInteger appendCount = new AtomicInteger();
-            cluster.appendHandler = request -> appendCount.incrementAndGet() > 1
-                    ? refuseAppend()
-                    : cluster.log.append(request).thenApply(_ -> new AppendResult.Unknown("the reply was lost"));
-            assertFails(
-                    SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(createLoad(table, 300_000), WITH_KEY));
-            cluster.appendHandler = _ -> refuseAppend();
-            assertFails(
-                    SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(createLoad(table, 300_000), WITH_KEY));
-            cluster.appendHandler = cluster.log::append;
-            try (WriteService other = startGateway(Map.of())) {
-                assertThat(other.execute(createLoad(table, 300_000), WITH_KEY)).isEqualTo(300_000);
-            }
-            assertThat(cluster.readRows(table).stream()
-                            .mapToLong(row -> (long) row.getFirst())
-                            .sorted()
-                            .toArray())
-                    .isEqualTo(LongStream.range(0, 300_000).toArray());
-            assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(table, 5), WITH_KEY));
-        }
-    }
-
-    @Test
-    void retryEvaluatesNowAtTheFirstAttemptsCutEvenIfItHasExpired() {
+    void retryKeepsTheFirstAttemptsTime() {
         TableDefinition table = new TableDefinition(
                 9, "times", List.of(new Column(1, "at", DataType.TIMESTAMPTZ, false)), List.of(), 64, List.of(0), null);
         cluster.setTables(table);
@@ -122,31 +95,26 @@ class AppendTest extends WriteFixture {
                 null);
         cluster.oldCutsExpired = true;
         for (int attempt = 0; attempt < 10; attempt++) {
-            assertThat(gateway.execute(insert, WITH_KEY)).isEqualTo(1);
+            assertThat(executeWrite(gateway, insert, WITH_KEY)).isEqualTo(1);
         }
-        // The fake clock gives the first cut the timestamp 1.
-        assertThat(cluster.readRows(table)).containsExactly(List.of(1L));
+        // The fake clock gives the first attempt's cut the timestamp 2.
+        assertThat(cluster.readRows(table)).containsExactly(List.of(2L));
     }
 
     @Test
-    void reportsARefusalOnlyIfEveryShardRefused() {
-        cluster.appendHandler = _ -> refuseAppend();
+    void writesNothingIfOneShardRefusesItsPart() {
+        cluster.stageHandler =
+                part -> part.shard() == FakeCluster.SHARD_COUNT - 1 ? refusePart() : cluster.log.stagePart(part);
         assertFails(SqlState.DISK_FULL, () -> gateway.execute(createLoad(EVENTS, 100), NO_KEY));
-        cluster.appendHandler = request -> request.shard() < FakeCluster.SHARD_COUNT - 1
-                ? refuseAppend()
-                : CompletableFuture.supplyAsync(
-                        () -> cluster.log.append(request).join(),
-                        CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
-        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(createLoad(EVENTS, 100), NO_KEY))
-                .hasMessageContaining("disk is full");
+        assertThat(cluster.readRows(EVENTS)).isEmpty();
     }
 
     @Test
-    void reportsCancellationAsUnknownOnceAnAppendIsSent() {
+    void reportsCancellationAsUnknownOnceTheCommitIsSent() {
         Thread.currentThread().interrupt();
         assertFails(SqlState.QUERY_CANCELED, () -> gateway.execute(createInsert(EVENTS, null, 1, 1), NO_KEY));
         assertThat(Thread.interrupted()).isTrue();
-        cluster.appendHandler = _ -> {
+        cluster.commitHandler = _ -> {
             Thread.currentThread().interrupt();
             return new CompletableFuture<>();
         };
@@ -160,25 +128,32 @@ class AppendTest extends WriteFixture {
         gateway.execute(createLoad(EVENTS, 10), NO_KEY);
         cluster.setTables(EVENTS);
         gateway.execute(createLoad(EVENTS, 10), NO_KEY);
-        cluster.setTables(new TableDefinition(9, "events", COLUMNS, List.of(), 64, List.of(0), null));
+        cluster.setTables(new TableDefinition(9, "other", COLUMNS, List.of(), 64, List.of(0), null));
         assertFails(SqlState.UNDEFINED_TABLE, () -> gateway.execute(createLoad(EVENTS, 10), NO_KEY));
         assertThat(cluster.readRows(EVENTS)).hasSize(20);
     }
 
     @Test
-    void coalescesWritesThatWaitForAShard() {
+    void waitingWritesShareAnEntryAndKeepTheirOwnKeys() {
+        gateway.execute(createInsert(EVENTS, null, 0, 20), new WriteOptions("UTC", "key-20"));
         CompletableFuture<Void> logResumed = new CompletableFuture<>();
-        cluster.appendHandler = request -> logResumed.thenCompose(_ -> cluster.log.append(request));
-        AppendCoalescer coalescer = new AppendCoalescer(cluster);
-        List<CompletableFuture<AppendResult>> results = LongStream.range(0, 50)
-                .mapToObj(id -> new RowChanges(Batch.of(LongVector.of(id), LongVector.of(0)), new int[1], null))
-                .map(changes -> coalescer.append(EVENTS, 1, Part.Unencoded.create(EVENTS, 0, changes)))
-                .toList();
+        cluster.commitHandler = request -> logResumed.thenCompose(_ -> cluster.log.commit(request));
+        List<FutureTask<CommitOutcome>> results = new ArrayList<>();
+        for (int index = 0; index < 50; index++) {
+            // The last write repeats the one before it.
+            long value = Math.min(index, 48);
+            results.add(new FutureTask<>(() ->
+                    gateway.execute(createInsert(EVENTS, null, 0, value), new WriteOptions("UTC", "key-" + value))));
+            Thread thread = Thread.ofPlatform().start(results.getLast());
+            await().pollInterval(Duration.ofMillis(1))
+                    .until(() -> Arrays.toString(thread.getStackTrace()).contains("waitForResult"));
+        }
         logResumed.complete(null);
-        assertThat(results).allMatch(result -> result.join() instanceof AppendResult.Committed);
-        assertThat(cluster.readEntries(EVENTS, 0))
-                .extracting(DataEntry::rowCount)
-                .containsExactlyInAnyOrder(1L, 1L, 48L);
+        assertThat(results.stream().map(Futures::getResult).filter(CommitOutcome::isDuplicate))
+                .extracting(CommitOutcome::duplicateKey)
+                .containsExactly("key-20", "key-48");
+        assertThat(cluster.readRows(EVENTS)).hasSize(49).doesNotHaveDuplicates();
+        assertThat(cluster.listEntryRowCounts(EVENTS)).hasSizeLessThanOrEqualTo(5);
     }
 
     @Test
@@ -189,7 +164,8 @@ class AppendTest extends WriteFixture {
                     .hasMessageContaining("ingest.max-request-size");
             try (WriteTransaction large = limited.beginTransaction()) {
                 large.add(createLoad(EVENTS, 10_000), NO_KEY);
-                assertThat(limited.execute(createLoad(EVENTS, 10), NO_KEY)).isEqualTo(10);
+                assertThat(executeWrite(limited, createLoad(EVENTS, 10), NO_KEY))
+                        .isEqualTo(10);
                 assertFails(SqlState.OUT_OF_MEMORY, () -> limited.execute(createLoad(EVENTS, 10_000), NO_KEY));
             }
             assertThat(cluster.readRows(EVENTS)).hasSize(10);
@@ -204,7 +180,7 @@ class AppendTest extends WriteFixture {
                 large.add(createLoad(EVENTS, 10_000), NO_KEY);
                 waiter = Thread.ofPlatform().start(() -> limited.execute(createLoad(EVENTS, 10_000), NO_KEY));
                 await().until(() -> waiter.getState() == Thread.State.TIMED_WAITING);
-                large.commit();
+                large.commit(0);
             }
             waiter.join();
             assertThat(cluster.readRows(EVENTS)).hasSize(20_000);
@@ -217,7 +193,7 @@ class AppendTest extends WriteFixture {
             batch.add(createInsert(UNBUCKETED, null, 1, 1), NO_KEY);
             batch.add(createInsert(UNBUCKETED, null, 2, 2, 3, 3), NO_KEY);
             assertThat(cluster.readRows(UNBUCKETED)).isEmpty();
-            assertThat(batch.commit()).containsExactly(1L, 2L);
+            assertThat(batch.commit(0).rowCounts()).containsExactly(1L, 2L);
         }
         assertThat(IntStream.range(0, FakeCluster.SHARD_COUNT)
                         .boxed()

@@ -1,4 +1,4 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.util.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,22 +22,22 @@ class StatementCombinerTest extends WriteFixture {
         WriteCommand increment = createIncrement(createEquality(ID, 0));
         FutureTask<SonmarException> member = new FutureTask<>(
                 () -> catchThrowableOfType(SonmarException.class, () -> gateway.execute(increment, NO_KEY)));
-        CompletableFuture<Boolean> groupAppend = new CompletableFuture<>();
-        runBeforeNextAppend(() -> {
+        CompletableFuture<Boolean> groupCommit = new CompletableFuture<>();
+        runBeforeNextCommit(() -> {
             Thread thread = Thread.ofPlatform().start(member);
             while (thread.isAlive() && !isQueued(thread)) {
                 Thread.onSpinWait();
             }
             thread.interrupt();
             Futures.getUnchecked(member);
-            cluster.appendHandler =
-                    request -> cluster.log.append(request).whenComplete((_, _) -> groupAppend.complete(true));
+            cluster.commitHandler =
+                    request -> cluster.log.commit(request).whenComplete((_, _) -> groupCommit.complete(true));
         });
 
         gateway.execute(increment, NO_KEY);
 
         assertThat(member.get().getState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
-        groupAppend.get(2, TimeUnit.MINUTES);
+        groupCommit.get(2, TimeUnit.MINUTES);
         assertThat(readCounters()).isEqualTo(Map.of(0L, 2L));
     }
 

@@ -1,4 +1,4 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +10,13 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.ConflictAction;
+import com.sonmar.ingest.FakeCluster;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.entry.RowChanges;
 import java.util.Arrays;
 import java.util.List;
@@ -31,8 +38,9 @@ class ConditionalWriteTest extends WriteFixture {
     @Test
     void reevaluatesOnlyTheRefusedKeys() {
         gateway.execute(createLoad(COUNTERS, 100), NO_KEY);
-        runBeforeNextAppend(() -> gateway.execute(createInsert(COUNTERS, null, 7, 50), NO_KEY));
-        assertThat(gateway.execute(createIncrement(Expressions.TRUE), NO_KEY)).isEqualTo(100);
+        runBeforeNextCommit(() -> gateway.execute(createInsert(COUNTERS, null, 7, 50), NO_KEY));
+        assertThat(executeWrite(gateway, createIncrement(Expressions.TRUE), NO_KEY))
+                .isEqualTo(100);
         assertThat(readCounters())
                 .hasSize(100)
                 .allSatisfy((id, n) -> assertThat(n).isEqualTo(id.equals(7L) ? 51L : 1L));
@@ -42,12 +50,12 @@ class ConditionalWriteTest extends WriteFixture {
     void retryNeitherRepeatsAnUpdateNorChangesItsRowCount() {
         gateway.execute(createLoad(COUNTERS, 100), NO_KEY);
         WriteCommand increment = createIncrement(createEquality(N, 0));
-        runBeforeNextAppend(() -> gateway.execute(createInsert(COUNTERS, null, 7, 50), NO_KEY));
-        assertThat(gateway.execute(increment, WITH_KEY)).isEqualTo(99);
+        runBeforeNextCommit(() -> gateway.execute(createInsert(COUNTERS, null, 7, 50), NO_KEY));
+        assertThat(executeWrite(gateway, increment, WITH_KEY)).isEqualTo(99);
         gateway.execute(createInsert(COUNTERS, null, 7, 0), NO_KEY);
-        assertThat(gateway.execute(increment, WITH_KEY)).isEqualTo(99);
+        assertThat(executeWrite(gateway, increment, WITH_KEY)).isEqualTo(99);
         cluster.oldCutsExpired = true;
-        assertThat(gateway.execute(increment, WITH_KEY)).isEqualTo(99);
+        assertThat(executeWrite(gateway, increment, WITH_KEY)).isEqualTo(99);
         assertThat(readCounters())
                 .hasSize(100)
                 .allSatisfy((id, n) -> assertThat(n).isEqualTo(id.equals(7L) ? 0L : 1L));
@@ -59,43 +67,32 @@ class ConditionalWriteTest extends WriteFixture {
     void racingAttemptsOfOneKeyApplyOnce() {
         gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
         try (WriteService other = startGateway(Map.of())) {
-            runBeforeNextAppend(() -> {
+            runBeforeNextCommit(() -> {
                 other.execute(createIncrement(createEquality(ID, 7)), NO_KEY);
-                assertThat(other.execute(createIncrement(Expressions.TRUE), WITH_KEY))
+                assertThat(executeWrite(other, createIncrement(Expressions.TRUE), WITH_KEY))
                         .isEqualTo(20);
             });
-            assertThat(gateway.execute(createIncrement(Expressions.TRUE), WITH_KEY))
+            assertThat(executeWrite(gateway, createIncrement(Expressions.TRUE), WITH_KEY))
                     .isEqualTo(20);
         }
         assertThat(readCounters()).allSatisfy((id, n) -> assertThat(n).isEqualTo(id.equals(7L) ? 2L : 1L));
     }
 
     @Test
-    void retryOfAnIncompleteInsertSelectIsUnknownOnceItsCutHasExpired() {
-        gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
-        WriteCommand copy = new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null);
-        cluster.appendHandler = request -> request.shard() == 0 ? refuseAppend() : cluster.log.append(request);
-        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(copy, WITH_KEY));
-        cluster.oldCutsExpired = true;
-        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(copy, WITH_KEY))
-                .hasMessageContaining("72000");
-    }
-
-    @Test
     void hotKeyLosesNoUpdateFromManySessionsAndGateways() throws Exception {
         gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
-        cluster.appendHandler = request -> cluster.log
-                .append(request)
+        cluster.commitHandler = request -> cluster.log
+                .commit(request)
                 .thenApplyAsync(result -> result, CompletableFuture.delayedExecutor(200, TimeUnit.MICROSECONDS));
         try (WriteService other = startGateway(Map.of());
                 ExecutorService sessions = Executors.newFixedThreadPool(16)) {
             List<Callable<Long>> statements = IntStream.range(0, 400)
-                    .<Callable<Long>>mapToObj(index -> () -> (index % 2 == 0 ? gateway : other)
-                            .execute(
-                                    index % 3 == 0
-                                            ? createInsert(COUNTERS, ADD_EXCLUDED, 0, 1)
-                                            : createIncrement(createEquality(ID, 0)),
-                                    new WriteOptions("UTC", index % 5 == 0 ? "key-" + index : null)))
+                    .<Callable<Long>>mapToObj(index -> () -> executeWrite(
+                            index % 2 == 0 ? gateway : other,
+                            index % 3 == 0
+                                    ? createInsert(COUNTERS, ADD_EXCLUDED, 0, 1)
+                                    : createIncrement(createEquality(ID, 0)),
+                            new WriteOptions("UTC", index % 5 == 0 ? "key-" + index : null)))
                     .toList();
             assertThat(sessions.invokeAll(statements)).allMatch(result -> result.resultNow() == 1);
         }
@@ -113,9 +110,9 @@ class ConditionalWriteTest extends WriteFixture {
                 createInsert(COUNTERS, ADD_EXCLUDED, 0, 10),
                 createIncrement(createEquality(ID, 0)));
         List<FutureTask<Long>> results = commands.stream()
-                .map(command -> new FutureTask<>(() -> gateway.execute(command, NO_KEY)))
+                .map(command -> new FutureTask<>(() -> executeWrite(gateway, command, NO_KEY)))
                 .toList();
-        runBeforeNextAppend(() -> results.forEach(result -> {
+        runBeforeNextCommit(() -> results.forEach(result -> {
             Thread thread = Thread.ofPlatform().start(result);
             await().until(() -> Arrays.toString(thread.getStackTrace()).contains("StatementCombiner")
                     && thread.getState() == Thread.State.WAITING);
@@ -127,7 +124,7 @@ class ConditionalWriteTest extends WriteFixture {
         assertThat(IntStream.of(0, 2, 3, 4, 5).mapToObj(index -> Futures.getResult(results.get(index))))
                 .containsExactly(0L, 1L, 0L, 1L, 1L);
         assertThat(readCounters()).isEqualTo(Map.of(0L, 11L));
-        assertThat(IntStream.range(0, cluster.getShardCount())
+        assertThat(IntStream.range(0, FakeCluster.SHARD_COUNT)
                         .map(shard -> cluster.readEntries(COUNTERS, shard).size())
                         .sum())
                 .isEqualTo(3);
@@ -137,9 +134,9 @@ class ConditionalWriteTest extends WriteFixture {
     void updateDoesNotReviveAConcurrentlyDeletedRow() {
         gateway.execute(createLoad(COUNTERS, 2), NO_KEY);
         try (WriteService other = startGateway(Map.of())) {
-            runBeforeNextAppend(() -> other.execute(
+            runBeforeNextCommit(() -> other.execute(
                     new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(ID, 1), ID)), NO_KEY));
-            assertThat(gateway.execute(createIncrement(createEquality(ID, 1)), NO_KEY))
+            assertThat(executeWrite(gateway, createIncrement(createEquality(ID, 1)), NO_KEY))
                     .isZero();
         }
         assertThat(readCounters()).isEqualTo(Map.of(0L, 0L));
@@ -147,14 +144,16 @@ class ConditionalWriteTest extends WriteFixture {
 
     @Test
     void onConflictReportsPostgresRowCounts() {
-        assertThat(gateway.execute(createInsert(COUNTERS, new ConflictAction.DoNothing(), 1, 10, 1, 11, 2, 20), NO_KEY))
+        assertThat(executeWrite(
+                        gateway, createInsert(COUNTERS, new ConflictAction.DoNothing(), 1, 10, 1, 11, 2, 20), NO_KEY))
                 .isEqualTo(2);
-        runBeforeNextAppend(() -> gateway.execute(createInsert(COUNTERS, null, 3, 30), NO_KEY));
-        assertThat(gateway.execute(createInsert(COUNTERS, new ConflictAction.DoNothing(), 2, 0, 3, 0, 4, 40), NO_KEY))
+        runBeforeNextCommit(() -> gateway.execute(createInsert(COUNTERS, null, 3, 30), NO_KEY));
+        assertThat(executeWrite(
+                        gateway, createInsert(COUNTERS, new ConflictAction.DoNothing(), 2, 0, 3, 0, 4, 40), NO_KEY))
                 .isEqualTo(1);
         ConflictAction keepMaximum =
                 new ConflictAction.DoUpdate(Expressions.compare("<", N, EXCLUDED_N), List.of(ID, EXCLUDED_N));
-        assertThat(gateway.execute(createInsert(COUNTERS, keepMaximum, 1, 5, 1, 15, 2, 5, 5, 50), NO_KEY))
+        assertThat(executeWrite(gateway, createInsert(COUNTERS, keepMaximum, 1, 5, 1, 15, 2, 5, 5, 50), NO_KEY))
                 .isEqualTo(2);
         assertThat(readCounters()).isEqualTo(Map.of(1L, 15L, 2L, 20L, 3L, 30L, 4L, 40L, 5L, 50L));
     }
@@ -203,21 +202,21 @@ class ConditionalWriteTest extends WriteFixture {
             assertThat(transaction.add(createInsert(COUNTERS, ADD_EXCLUDED, 0, 7, 5, 100), NO_KEY))
                     .isEqualTo(2);
             assertThat(readCounters()).isEqualTo(Map.of(0L, 0L, 1L, 0L));
-            transaction.commitReportedCounts();
+            transaction.commit(Integer.MAX_VALUE);
         }
         assertThat(readCounters()).isEqualTo(Map.of(0L, 7L, 1L, 1L, 5L, 152L));
     }
 
     @Test
-    void refusesOtherReadsOfBufferedRows() {
+    void aCopyReadsTheBufferedRowsOfItsSource() {
+        gateway.execute(createInsert(COUNTERS, null, 4, 40, 5, 0), NO_KEY);
         try (WriteTransaction transaction = gateway.beginTransaction()) {
             transaction.add(createInsert(COUNTERS, null, 5, 50), NO_KEY);
-            assertFails(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    () -> transaction.add(
-                            new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), NO_KEY));
+            transaction.add(new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), NO_KEY);
+            transaction.add(createIncrement(Expressions.TRUE), NO_KEY);
+            transaction.commit(0);
         }
-        assertThat(readCounters()).isEmpty();
+        assertThat(cluster.readRows(EVENTS)).containsExactlyInAnyOrder(List.of(4L, 40L), List.of(5L, 50L));
     }
 
     @Test
@@ -227,7 +226,7 @@ class ConditionalWriteTest extends WriteFixture {
             assertThat(transaction.add(createIncrement(createEquality(N, 0)), NO_KEY))
                     .isEqualTo(1);
             gateway.execute(createIncrement(createEquality(N, 0)), NO_KEY);
-            assertFails(SqlState.SERIALIZATION_FAILURE, transaction::commitReportedCounts);
+            assertFails(SqlState.SERIALIZATION_FAILURE, () -> transaction.commit(Integer.MAX_VALUE));
         }
         assertThat(readCounters()).isEqualTo(Map.of(0L, 1L));
     }

@@ -1,11 +1,17 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.append;
 
-import static com.sonmar.ingest.WriteAdmission.MIN_QUEUE_LIMIT;
+import static com.sonmar.ingest.append.WriteAdmission.MIN_QUEUE_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.ingest.LogWriteService;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -18,18 +24,23 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class WriteAdmissionTest extends WriteFixture {
     private static final int WINDOW_WRITE_COUNT = 8;
 
+    private static final List<TableDefinition> WINDOW_TABLES = LongStream.range(10, 10 + WINDOW_WRITE_COUNT)
+            .mapToObj(id -> UNBUCKETED.withIdentity(id, "table" + id))
+            .toList();
     private final Settings settings =
             new Settings(Map.of("ingest.cores", "1", "ingest.max-in-flight-size", "64KiB", "ingest.memory", "64KiB"));
-    private final LogWriteService limited = new LogWriteService(cluster, null, cluster, cluster, settings);
+    private final LogWriteService limited = new LogWriteService(cluster.client, cluster, cluster, settings);
     private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
-    private final AtomicInteger appendCount = new AtomicInteger();
+    private final AtomicInteger commitCount = new AtomicInteger();
     private final List<Future<Long>> results = new ArrayList<>();
 
     @AfterEach
@@ -51,14 +62,14 @@ class WriteAdmissionTest extends WriteFixture {
                 .hasMessageContaining("ingest.max-queue-delay");
         startWrite(createInsert(UNBUCKETED, null, 1, 1));
         waitUntilQueued(MIN_QUEUE_LIMIT + 1);
-        assertThat(appendCount).hasValue(WINDOW_WRITE_COUNT);
+        assertThat(commitCount).hasValue(WINDOW_WRITE_COUNT);
 
         resumed.complete(null);
         for (Future<Long> result : results) {
             assertThat(result.get()).isEqualTo(1);
         }
-        assertThat(limited.execute(createLoad(UNBUCKETED, 2), WITH_KEY)).isEqualTo(2);
-        assertThat(cluster.readRows(UNBUCKETED)).hasSize(results.size() + 2);
+        assertThat(executeWrite(limited, createLoad(UNBUCKETED, 2), WITH_KEY)).isEqualTo(2);
+        assertThat(cluster.readRows(UNBUCKETED)).hasSize(results.size() - WINDOW_WRITE_COUNT + 2);
     }
 
     @Test
@@ -84,7 +95,7 @@ class WriteAdmissionTest extends WriteFixture {
         waitUntilQueued(0);
         resumed.complete(null);
         clients.close();
-        assertThat(cluster.readRows(UNBUCKETED)).hasSize(WINDOW_WRITE_COUNT);
+        assertThat(cluster.readRows(UNBUCKETED)).isEmpty();
     }
 
     @Test
@@ -107,7 +118,7 @@ class WriteAdmissionTest extends WriteFixture {
         readStarted.join();
         try (WriteTransaction open = limited.beginTransaction()) {
             open.add(createLoad(UNBUCKETED, 1), NO_KEY);
-            assertThat(limited.execute(createLoad(UNBUCKETED, 3), NO_KEY)).isEqualTo(3);
+            assertThat(executeWrite(limited, createLoad(UNBUCKETED, 3), NO_KEY)).isEqualTo(3);
         }
     }
 
@@ -174,12 +185,18 @@ class WriteAdmissionTest extends WriteFixture {
     }
 
     private void fillWindow() {
-        cluster.appendHandler = request -> {
-            appendCount.incrementAndGet();
-            return resumed.thenCompose(_ -> cluster.log.append(request));
+        cluster.setTables(Stream.concat(Stream.of(EVENTS, UNBUCKETED), WINDOW_TABLES.stream())
+                .toArray(TableDefinition[]::new));
+        cluster.resolveFreshCut();
+        cluster.commitHandler = request -> {
+            commitCount.incrementAndGet();
+            return resumed.thenCompose(_ -> cluster.log.commit(request));
         };
-        startLoads(WINDOW_WRITE_COUNT, 1);
-        await().until(() -> appendCount.get() == WINDOW_WRITE_COUNT);
+        // Each table has its own groups, so every write sends its own request.
+        for (TableDefinition table : WINDOW_TABLES) {
+            startWrite(createLoad(table, 1));
+        }
+        await().until(() -> commitCount.get() == WINDOW_WRITE_COUNT);
     }
 
     private void startLoads(int loadCount, int rowCount) {
@@ -188,10 +205,9 @@ class WriteAdmissionTest extends WriteFixture {
         }
     }
 
-    /** The idempotency key keeps the write from sharing an entry. */
     private void startWrite(WriteCommand command) {
         WriteOptions options = new WriteOptions("UTC", "write-" + results.size());
-        results.add(clients.submit(() -> limited.execute(command, options)));
+        results.add(clients.submit(() -> executeWrite(limited, command, options)));
     }
 
     private void waitUntilQueued(int expectedCount) {

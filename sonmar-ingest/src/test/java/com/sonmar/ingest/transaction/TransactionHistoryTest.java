@@ -1,4 +1,4 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,15 +7,21 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.ingest.KeyHistory.Operation;
-import com.sonmar.ingest.KeyHistory.Row;
-import com.sonmar.log.AppendResult;
+import com.sonmar.ingest.ConflictAction;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.ingest.transaction.KeyHistory.Operation;
+import com.sonmar.ingest.transaction.KeyHistory.Row;
+import com.sonmar.log.CommitResult;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Sessions on three gateways send batches and transactions of several writes to a few keys, and retry those with idempotency
- * keys. A seed determines the interleaving, also between the appends of a commit, and the lost replies. Each key's history must
+ * keys. A seed determines the interleaving, also between the attempts of a commit, and the lost replies. A transaction is stored whole and at most once. Each key's history must
  * be linearizable in program order, with the reported row counts.
  */
 class TransactionHistoryTest extends WriteFixture {
@@ -60,6 +66,8 @@ class TransactionHistoryTest extends WriteFixture {
         final List<Integer> keys;
         final String idempotencyKey;
         final List<Execution> executions = new ArrayList<>();
+        /** The row that its transaction writes to another table. */
+        long marker;
 
         Statement(Kind kind, long token, List<Integer> keys, boolean hasIdempotencyKey) {
             this.kind = kind;
@@ -123,16 +131,9 @@ class TransactionHistoryTest extends WriteFixture {
         boolean isRetry;
         int retryCount;
 
-        /** Whether the retries send the statements of an acknowledged first attempt, all of which its key covers. */
-        boolean repeatsCoveredRequest;
-
         boolean isBatch;
         long start;
 
-        /** For each write, its statement, or null for one that must not change the counters. */
-        final List<Statement> writes = new ArrayList<>();
-
-        final List<Long> rowCounts = new ArrayList<>();
         int addedCount;
 
         boolean hasWork() {
@@ -152,26 +153,18 @@ class TransactionHistoryTest extends WriteFixture {
         }
 
         private void startAttempt() {
-            if (!isRetry) {
+            if (isRetry) {
+                retryCount++;
+            } else {
                 startedRequestCount++;
                 request = generateRequest();
+                request.forEach(statement -> statement.marker = request.getFirst().token);
                 isBatch = random.nextBoolean();
                 retryCount = 0;
-                repeatsCoveredRequest = false;
-            } else {
-                retryCount++;
-                if (!repeatsCoveredRequest) {
-                    // A retry applies another write without an idempotency key anew, so that write gets a new token.
-                    request = request.stream()
-                            .map(old -> old.idempotencyKey != null ? old : createStatement(old.kind, old.keys, false))
-                            .toList();
-                }
             }
             transaction = service.beginTransaction();
             start = ++time;
             addedCount = 0;
-            writes.clear();
-            rowCounts.clear();
         }
 
         private void addStatement(Statement statement) {
@@ -181,51 +174,28 @@ class TransactionHistoryTest extends WriteFixture {
                 transaction.add(createIncrement(Expressions.TRUE), NO_KEY);
                 transaction.rollBackTo(savepoint);
             }
-            // Without its text, a write with a key finds an earlier attempt only at the commit, as an upload does.
-            WriteOptions options = statement.idempotencyKey != null
-                            && request.getFirst().idempotencyKey != null
-                            && statement.token % 2 == 0
-                            && request.stream().allMatch(other -> other.idempotencyKey != null)
-                    ? new WriteOptions("UTC", statement.idempotencyKey)
-                    : createOptions("statement " + statement.token, statement.idempotencyKey);
-            rowCounts.add(transaction.add(statement.createCommand(), options));
-            // A covered write must have no further effect.
-            writes.add(repeatsCoveredRequest && statement.idempotencyKey == null ? null : statement);
-            if (random.nextInt(4) == 0) {
-                rowCounts.add(transaction.add(createInsert(EVENTS, null, 0, 0), NO_KEY));
-                writes.add(null);
-            }
+            transaction.add(
+                    statement.createCommand(), createOptions("statement " + statement.token, statement.idempotencyKey));
         }
 
         private void commitAttempt() {
-            boolean hasIdempotencyKey = request.stream().anyMatch(statement -> statement.idempotencyKey != null);
+            boolean mayRetry = retryCount < MAX_RETRY_COUNT
+                    && request.stream().anyMatch(statement -> statement.idempotencyKey != null);
             try {
-                List<Long> finalCounts = rowCounts;
-                if (isBatch) {
-                    finalCounts = transaction.commit();
-                } else {
-                    transaction.commitReportedCounts();
-                }
-                recordExecutions(finalCounts, ++time);
+                transaction.add(createInsert(EVENTS, null, request.getFirst().marker, 0), NO_KEY);
+                recordExecutions(
+                        transaction.commit(isBatch ? 0 : request.size()).rowCounts(), ++time);
                 acknowledgedRequestCount++;
-                repeatsCoveredRequest |= retryCount == 0 && isCoveredByKey(request) && random.nextBoolean();
-                isRetry = hasIdempotencyKey && random.nextInt(3) > 0 && retryCount < MAX_RETRY_COUNT;
+                isRetry = mayRetry && random.nextInt(3) > 0;
             } catch (SonmarException e) {
-                if (e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
-                    assertThat(isRetry && !repeatsCoveredRequest && hasWriteBeforeItsRowsKey(request))
-                            .as(e.getMessage())
-                            .isTrue();
-                    assertThat(e).hasMessageContaining("a preceding write without a key");
-                } else {
-                    assertThat(e.getState())
-                            .as(e.getMessage())
-                            .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
-                }
+                assertThat(e.getState())
+                        .as(e.getMessage())
+                        .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
                 boolean isUnknown = e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
                 if (isUnknown) {
-                    recordExecutions(Collections.nCopies(writes.size(), null), ++time);
+                    recordExecutions(Collections.nCopies(request.size(), null), ++time);
                 }
-                isRetry = hasIdempotencyKey && isUnknown && retryCount < MAX_RETRY_COUNT;
+                isRetry = mayRetry && isUnknown;
             } finally {
                 transaction.close();
                 transaction = null;
@@ -234,13 +204,10 @@ class TransactionHistoryTest extends WriteFixture {
         }
 
         private void recordExecutions(List<Long> counts, long end) {
-            for (int index = 0; index < writes.size(); index++) {
-                if (writes.get(index) != null) {
-                    writes.get(index)
-                            .executions
-                            .add(new Execution(
-                                    start, end, counts.get(index), new ArrayList<>(writes.subList(0, index))));
-                }
+            for (int index = 0; index < request.size(); index++) {
+                request.get(index)
+                        .executions
+                        .add(new Execution(start, end, counts.get(index), request.subList(0, index)));
             }
         }
     }
@@ -254,14 +221,17 @@ class TransactionHistoryTest extends WriteFixture {
     void keepsEachKeyLinearizable(int seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         Stream.generate(Session::new).limit(3).forEach(sessions::add);
-        cluster.appendHandler = request -> {
+        cluster.commitHandler = request -> {
             for (int stepCount = random.nextInt(3) == 0 ? random.nextInt(8) : 0; stepCount > 0; stepCount--) {
                 runAnyStep();
             }
             boolean losesReply = random.nextInt(40) == 0;
+            if (losesReply && random.nextBoolean()) {
+                return CompletableFuture.completedFuture(new CommitResult.Unknown("the request is lost"));
+            }
             return cluster.log
-                    .append(request)
-                    .thenApply(result -> losesReply ? new AppendResult.Unknown("the reply is lost") : result);
+                    .commit(request)
+                    .thenApply(result -> losesReply ? new CommitResult.Unknown("the reply is lost") : result);
         };
         while (sessions.stream().anyMatch(Session::hasWork)) {
             runAnyStep();
@@ -295,29 +265,10 @@ class TransactionHistoryTest extends WriteFixture {
             Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
             List<Integer> keys =
                     List.of(List.of(0), List.of(0), List.of(1), List.of(0, 1)).get(random.nextInt(4));
-            // A conditional write with an idempotency key must be the first to its table.
-            request.add(createStatement(kind, keys, hasIdempotencyKeys && (request.isEmpty() || kind == Kind.INSERT)));
+
+            request.add(createStatement(kind, keys, hasIdempotencyKeys && random.nextBoolean()));
         }
         return request;
-    }
-
-    /** Returns whether a statement without an idempotency key shares a row with a later one that has a key. */
-    private static boolean hasWriteBeforeItsRowsKey(List<Statement> request) {
-        List<Integer> writtenKeys = new ArrayList<>();
-        for (Statement statement : request) {
-            if (statement.idempotencyKey == null) {
-                writtenKeys.addAll(statement.keys);
-            } else if (!Collections.disjoint(writtenKeys, statement.keys)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean isCoveredByKey(List<Statement> request) {
-        return request.getFirst().idempotencyKey == null
-                && request.stream()
-                        .allMatch(statement -> statement.idempotencyKey != null || statement.kind != Kind.INSERT);
     }
 
     private Statement createStatement(Kind kind, List<Integer> keys, boolean hasIdempotencyKey) {
@@ -333,20 +284,23 @@ class TransactionHistoryTest extends WriteFixture {
             histories
                     .get(key)
                     .addOperation(new Operation(
-                            "read " + read.value(),
-                            time,
-                            time,
-                            false,
-                            List.of(),
-                            row -> row.equals(read) ? row : null));
+                            "read " + read.value(), time, time, List.of(), row -> row.equals(read) ? row : null));
         }
     }
 
-    /** A statement with an idempotency key takes effect once, between its first attempt and its first acknowledgement, if any. */
+    /** A statement of a stored transaction takes effect once, between its first attempt and its first acknowledgement, if any. */
     private void addWrites(int key) {
+        List<Object> markers =
+                cluster.readRows(EVENTS).stream().map(List::getFirst).toList();
+        assertThat(markers).doesNotHaveDuplicates();
         Map<Statement, Operation> operations = new HashMap<>();
         for (Statement statement : statements) {
-            if (statement.executions.isEmpty() || !statement.keys.contains(key)) {
+            if (!markers.contains(statement.marker)) {
+                assertThat(statement.executions).allMatch(execution -> execution.rowCount() == null);
+                continue;
+            }
+            assertThat(statement.executions).isNotEmpty();
+            if (!statement.keys.contains(key)) {
                 continue;
             }
             Execution first = statement.executions.getFirst();
@@ -357,35 +311,19 @@ class TransactionHistoryTest extends WriteFixture {
             assertThat(statement.executions)
                     .allMatch(execution ->
                             execution.rowCount() == null || execution.rowCount().equals(decisive.rowCount()));
-            List<Operation> predecessors = first.rowCount() == null
-                    ? List.of()
-                    : first.predecessors().stream()
-                            .filter(operations::containsKey)
-                            .map(operations::get)
-                            .toList();
+            List<Operation> predecessors = first.predecessors().stream()
+                    .filter(operations::containsKey)
+                    .map(operations::get)
+                    .toList();
             Operation operation = new Operation(
                     "%s %d on %s: %s rows"
                             .formatted(statement.kind, statement.token, statement.keys, decisive.rowCount()),
                     first.start(),
                     decisive.end(),
-                    decisive.rowCount() == null,
-                    new ArrayList<>(predecessors),
+                    predecessors,
                     row -> statement.applyToRow(row, decisive.rowCount()));
             operations.put(statement, operation);
             histories.get(key).addOperation(operation);
         }
-        operations.forEach((statement, operation) -> addRetryPredecessors(statement, operation, operations));
-    }
-
-    /** Each acknowledged attempt leaves its writes in program order, also if an earlier attempt has stored one of them. */
-    private static void addRetryPredecessors(
-            Statement statement, Operation operation, Map<Statement, Operation> operations) {
-        statement.executions.stream()
-                .filter(execution -> execution.rowCount() != null)
-                .flatMap(execution -> execution.predecessors().stream())
-                .filter(operations::containsKey)
-                .filter(earlier -> earlier.idempotencyKey == null
-                        && earlier.executions.getFirst().rowCount() == earlier.keys.size())
-                .forEach(earlier -> operation.predecessors().add(operations.get(earlier)));
     }
 }

@@ -1,4 +1,4 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,10 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.ingest.WriteTransaction;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -33,7 +37,7 @@ class BufferedDependencyTest extends WriteFixture {
                 batch.add(createInsert(EVENTS, null, 0, 0), NO_KEY);
             }
             batch.add(INCREMENT, NO_KEY);
-            assertThat(batch.commit()).isEqualTo(writesOtherTable ? List.of(0L, 1L, 0L) : List.of(0L, 0L));
+            assertThat(batch.commit(0).rowCounts()).isEqualTo(writesOtherTable ? List.of(0L, 1L, 0L) : List.of(0L, 0L));
         }
         assertThat(readCounters()).isEmpty();
     }
@@ -44,9 +48,9 @@ class BufferedDependencyTest extends WriteFixture {
             try (WriteTransaction transaction = gateway.beginTransaction()) {
                 transaction.add(createInsert(COUNTERS, null, 0, 0), WITH_KEY);
                 transaction.add(INCREMENT, NO_KEY);
-                transaction.commitReportedCounts();
+                transaction.commit(Integer.MAX_VALUE);
             }
-            assertThat(readCounters()).isEqualTo(Map.of(0L, attempt == 0 ? 1L : 101L));
+            assertThat(readCounters()).isEqualTo(Map.of(0L, attempt == 0 ? 1L : 100L));
             gateway.execute(createInsert(COUNTERS, null, 0, 100), NO_KEY);
         }
     }
@@ -63,7 +67,7 @@ class BufferedDependencyTest extends WriteFixture {
             assertThat(transaction.add(createIncrement(createEquality(N, 2)), NO_KEY))
                     .isZero();
             gateway.execute(INCREMENT, NO_KEY);
-            assertFails(SqlState.SERIALIZATION_FAILURE, transaction::commitReportedCounts);
+            assertFails(SqlState.SERIALIZATION_FAILURE, () -> transaction.commit(Integer.MAX_VALUE));
         }
         assertThat(readCounters()).isEqualTo(Map.of(0L, 1L));
         assertThat(cluster.readRows(EVENTS)).isEmpty();
@@ -82,8 +86,9 @@ class BufferedDependencyTest extends WriteFixture {
                 assertThat(transaction.add(INCREMENT, NO_KEY)).isOne();
                 transaction.rollBackTo(savepoint);
             }
-            assertThat(limited.execute(createLoad(EVENTS, 100_000), NO_KEY)).isEqualTo(100_000);
-            transaction.commitReportedCounts();
+            assertThat(executeWrite(limited, createLoad(EVENTS, 100_000), NO_KEY))
+                    .isEqualTo(100_000);
+            transaction.commit(Integer.MAX_VALUE);
         }
         assertThat(readCounters()).isEqualTo(Map.of(-1L, 0L));
     }

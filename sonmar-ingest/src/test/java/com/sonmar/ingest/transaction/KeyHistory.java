@@ -1,4 +1,4 @@
-package com.sonmar.ingest;
+package com.sonmar.ingest.transaction;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * The reads and writes of one key, as their clients saw them. They are linearizable if each can take effect once, between its start
- * and its end and after its predecessors, with the result that it reported. An operation of unknown outcome need not take effect.
+ * and its end and after its predecessors, with the result that it reported.
  */
 final class KeyHistory {
     private final List<Operation> operations = new ArrayList<>();
@@ -21,12 +21,8 @@ final class KeyHistory {
 
     /** {@code transition} returns null for a row on which the operation could not have had its result. */
     record Operation(
-            String description,
-            long start,
-            long end,
-            boolean isOptional,
-            List<Operation> predecessors,
-            Function<Row, Row> transition) {
+            String description, long start, long end, List<Operation> predecessors, Function<Row, Row> transition) {
+
         @Override
         public String toString() {
             return start + "-" + end + " " + description;
@@ -72,9 +68,8 @@ final class KeyHistory {
                 Operation operation = operations.get(index);
                 BitSet applied = (BitSet) state.appliedIndexes().clone();
                 applied.set(index);
-                if (canComplete(new State(applied, operation.transition().apply(state.row())), prerequisites, visited)
-                        || (operation.isOptional()
-                                && canComplete(new State(applied, state.row()), prerequisites, visited))) {
+                if (canComplete(
+                        new State(applied, operation.transition().apply(state.row())), prerequisites, visited)) {
                     return true;
                 }
             }
