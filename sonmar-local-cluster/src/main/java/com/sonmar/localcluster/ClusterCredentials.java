@@ -9,7 +9,6 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -76,7 +75,7 @@ public final class ClusterCredentials {
         }
         if (!Files.exists(directory.resolve(ADMIN_PASSWORD_FILE))) {
             Files.writeString(
-                    createPrivateFile(directory.resolve(ADMIN_PASSWORD_FILE)),
+                    PrivateFiles.createFile(directory.resolve(ADMIN_PASSWORD_FILE)),
                     new BigInteger(160, RANDOM).toString(Character.MAX_RADIX) + "\n");
         }
     }
@@ -151,14 +150,8 @@ public final class ClusterCredentials {
         KeyStore store = KeyStore.getInstance("PKCS12");
         store.load(null, null);
         store.setKeyEntry(KEY_ALIAS, key, NO_PASSWORD, new Certificate[] {certificate});
-        try (OutputStream output = Files.newOutputStream(createPrivateFile(file))) {
+        try (OutputStream output = Files.newOutputStream(PrivateFiles.createFile(file))) {
             store.store(output, NO_PASSWORD);
         }
-    }
-
-    private static Path createPrivateFile(Path file) throws IOException {
-        Files.deleteIfExists(file);
-        return Files.createFile(
-                file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 }

@@ -119,16 +119,11 @@ record ClusterDirectory(Path root) {
         }
     }
 
-    /** Replaces a file's content atomically and returns its path. */
+    /** Replaces a file's content atomically and returns its path. Only its owner can read it. */
     static Path replaceFile(Path file, String content) throws IOException {
         Files.createDirectories(requireNonNull(file.getParent()));
-        Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.writeString(
-                temporary,
-                content,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.DSYNC);
+        Path temporary = PrivateFiles.createFile(file.resolveSibling(file.getFileName() + ".tmp"));
+        Files.writeString(temporary, content, StandardOpenOption.DSYNC);
         return Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -43,6 +44,21 @@ class DeploymentTest {
                 .containsEntry("cut.retention", "2h");
         assertThat(Files.readAllLines(directory.resolve("db1/worker-2.db1.jvm-options")))
                 .anyMatch(option -> option.startsWith("-XX:MaxRAMPercentage="));
+    }
+
+    @Test
+    void onlyTheOwnerCanReadFilesWithSecrets() throws Exception {
+        Path earlierFile = Files.createDirectory(directory.resolve("db1")).resolve("log-1.db1.properties");
+        Files.setPosixFilePermissions(Files.createFile(earlierFile), PosixFilePermissions.fromString("rw-r--r--"));
+
+        createDeployment(HOSTS).writeFiles(directory, Path.of("/data"));
+
+        try (Stream<Path> files = Files.walk(directory)) {
+            assertThat(files.filter(file -> file.toString().matches(".*(\\.properties|\\.p12|admin-password)")))
+                    .contains(earlierFile, directory.resolve("db2/admin-password"))
+                    .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                            .isEqualTo("rw-------"));
+        }
     }
 
     @Test

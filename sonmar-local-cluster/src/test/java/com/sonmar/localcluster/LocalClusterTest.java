@@ -8,7 +8,9 @@ import com.sonmar.metadata.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,20 @@ class LocalClusterTest {
                     .hasMessageContaining("ClassNotFoundException");
             assertThat(ProcessHandle.current().children()).isEmpty();
         }
+    }
+
+    @Test
+    void onlyTheOwnerCanReadFilesWithSettings() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(path);
+        ClusterSpec spec = ClusterSpec.create(new ClusterOptions());
+        NodeSpec node = spec.getNode("tiering-1");
+
+        directory.writeSpec(spec);
+        directory.writeConfiguration(spec, node);
+
+        assertThat(List.of(path.resolve("cluster.json"), directory.getConfigFile(node)))
+                .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                        .isEqualTo("rw-------"));
     }
 
     @Test
