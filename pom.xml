@@ -5,7 +5,7 @@
 
   <groupId>com.sonmar</groupId>
   <artifactId>sonmar</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Distributed SQL over a replicated log and an Iceberg archive, read as one table</description>
 
@@ -296,6 +296,14 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.sonmar</groupId>
     <artifactId>sonmar</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>sonmar-cli</artifactId>
@@ -58,11 +58,16 @@
 
   <build>
     <finalName>sonmar-cli</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <!-- bin/sonmar reads this file. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

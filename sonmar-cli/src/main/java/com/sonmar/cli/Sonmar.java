@@ -13,7 +13,11 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/sonmar}. The exit status is 0 on success, 1 on failure and 2 on wrong usage. */
-@Command(name = "sonmar", description = "Distributed SQL over a replicated log and an Iceberg archive.")
+@Command(
+        name = "sonmar",
+        description = "Distributed SQL over a replicated log and an Iceberg archive.",
+        resourceBundle = "com.sonmar.cli.build",
+        version = "sonmar ${bundle:version}")
 public final class Sonmar {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             ArchiveClassesCommand.class,
@@ -34,6 +38,9 @@ public final class Sonmar {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean versionRequested;
 
     public static void main(String[] arguments) {
         // The reflection over the options of all subcommands would be a large part of a node's start.

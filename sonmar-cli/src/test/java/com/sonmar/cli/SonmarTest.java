@@ -61,6 +61,17 @@ class SonmarTest {
     }
 
     @Test
+    void versionIsTheFirstOneInTheChangelog() throws IOException {
+        String heading = Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
+                .filter(line -> line.startsWith("## "))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(runCommand("--version")).isZero();
+        assertThat(output.toString()).isEqualToIgnoringNewLines("sonmar " + heading.split(" ")[1]);
+    }
+
+    @Test
     void unknownRoleIsAUsageError() {
         assertThat(runCommand("bench", "failover", "--faults", "kill:unknown-1"))
                 .isEqualTo(2);
