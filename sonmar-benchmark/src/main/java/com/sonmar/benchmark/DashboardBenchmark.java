@@ -14,16 +14,20 @@ import com.sonmar.benchmark.load.TemplateDashboards;
 import com.sonmar.benchmark.model.CheckResult;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
+import com.sonmar.benchmark.target.HistoryCache;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.benchmark.varied.VariedWorkload;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.MetadataSettings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Scenario} of the {@code dashboards} workload, which docs/benchmarks.md describes. */
 public final class DashboardBenchmark {
@@ -49,7 +53,7 @@ public final class DashboardBenchmark {
         IMPORT
     }
 
-    /** {@code scale} multiplies the history, {@code orderFactor} the orders' history and changes, {@code queryRate} is in queries per second, and {@code checkCount} is the number of answers of each class that are checked. */
+    /** {@code scale} multiplies the history, {@code orderFactor} the orders' history and changes, {@code queryRate} is in queries per second, and {@code checkCount} is the number of answers of each class that are checked. {@code historyDirectory} is null or a {@link HistoryCache}. */
     public record Options(
             double scale,
             double changesPerSecond,
@@ -61,7 +65,8 @@ public final class DashboardBenchmark {
             Duration timeout,
             Fill fill,
             int checkCount,
-            long seed) {
+            long seed,
+            @Nullable Path historyDirectory) {
         Dataset.Size getSize() {
             return Dataset.Size.FULL
                     .multiply(scale)
@@ -78,13 +83,21 @@ public final class DashboardBenchmark {
 
     /** Runs the workload on Sonmar and prints its report. Returns whether every checked answer was right. */
     public boolean runWorkload(TemporaryCluster.Options clusterOptions, Workload workload) {
+        Optional<HistoryCache> cache = Optional.ofNullable(options.historyDirectory)
+                .map(directory -> new HistoryCache(directory, describeHistory(workload), clusterOptions));
+        Optional<HistoryCache.Manifest> saved = cache.flatMap(HistoryCache::findManifest);
+        saved.ifPresent(manifest -> clusterOptions.cluster().setBasePort(manifest.basePort()));
+        long importMicros = saved.map(HistoryCache.Manifest::importMicros).orElseGet(Micros::readClock);
         Dataset history = workload == Workload.VARIED
-                ? VariedWorkload.addDenseRange(createHistory(), options.warmUp.plus(options.duration))
-                : createHistory();
+                ? VariedWorkload.addDenseRange(createHistory(importMicros), getDenseDuration())
+                : createHistory(importMicros);
         Duration cutRetention =
                 new Settings(clusterOptions.cluster().getSettings()).get(MetadataSettings.CUT_RETENTION);
         ResourceEstimate estimate = ResourceEstimate.estimateRun(
-                options, history.getHistoryRowCount(), scenario.getLoadDuration(), cutRetention);
+                options,
+                saved.isPresent() ? 0 : history.getHistoryRowCount(),
+                scenario.getLoadDuration().plus(scenario.getIngestOnlyDuration()),
+                cutRetention);
         CheckResult scanChecks;
         Dataset dataset;
         String figure;
@@ -97,7 +110,15 @@ public final class DashboardBenchmark {
                 SonmarTarget target = new SonmarTarget(cluster, console)) {
             console.printLine("%s", Workloads.describeMachine(cluster));
             Target loadTarget = scenario.attachCluster(new Scenario.Cluster(cluster, target));
-            loadHistory(target, history);
+            if (saved.isPresent()) {
+                console.printProgress("Reusing the history that was imported at %s", Micros.toInstant(importMicros));
+                cache.orElseThrow().restoreData(cluster);
+            } else {
+                loadHistory(target, history);
+                cache.ifPresent(entry -> entry.saveData(cluster, importMicros));
+            }
+            // A restart has closed the pooled connections.
+            target.closeIdleSessions();
             long now = Micros.readClock();
             dataset = options.fill == Fill.IMPORT
                     ? history.withWindowBefore(now)
@@ -112,9 +133,11 @@ public final class DashboardBenchmark {
                         loadTarget, dataset, panels, interval -> new ClusterMonitor(cluster, target, interval))) {
                     importWindow(target, Table.EVENTS, history, dataset);
                     run.fillWindow();
-                    // Catching up leaves a longer tail than steady ingest does.
-                    console.printProgress("Waiting for tiering to catch up");
-                    Arrays.stream(Table.values()).forEach(table -> target.callProcedure("tier", table));
+                    tierTables(target);
+                    if (scenario.getIngestOnlyDuration().isPositive()) {
+                        run.measureIngest(scenario.getIngestOnlyDuration());
+                        tierTables(target);
+                    }
                     figure = scenario.measureLoad(run);
                     samples = run.getSamples();
                 }
@@ -133,7 +156,7 @@ public final class DashboardBenchmark {
             console.printLine(
                     "Machine: %d cores, shared by ClickHouse %s and the load generator in one process",
                     Runtime.getRuntime().availableProcessors(), target.readVersion());
-            Dataset history = createHistory();
+            Dataset history = createHistory(Micros.readClock());
             loadHistory(target, history);
             dataset = history.withStart(Micros.readClock() - Dataset.WINDOW_MICROS);
             LiveIngest ingest;
@@ -147,8 +170,27 @@ public final class DashboardBenchmark {
         return printFigure(dataset, samples, CheckResult.EMPTY, figure);
     }
 
-    private Dataset createHistory() {
-        return new Dataset(options.seed, options.getSize(), Micros.readClock(), DashboardRun.PEAK_HOUR);
+    private Dataset createHistory(long nowMicros) {
+        return new Dataset(options.seed, options.getSize(), nowMicros, DashboardRun.PEAK_HOUR);
+    }
+
+    private Duration getDenseDuration() {
+        return options.warmUp.plus(options.duration);
+    }
+
+    /** Returns all that determines the history's rows, except the time of their import. */
+    private String describeHistory(Workload workload) {
+        return "seed %d, %s, dense range %s"
+                .formatted(
+                        options.seed,
+                        options.getSize(),
+                        workload == Workload.VARIED ? getDenseDuration() : Duration.ZERO);
+    }
+
+    /** Catching up leaves a longer tail than steady ingest does. */
+    private void tierTables(SonmarTarget target) {
+        console.printProgress("Waiting for tiering to catch up");
+        Arrays.stream(Table.values()).forEach(table -> target.callProcedure("tier", table));
     }
 
     private void loadHistory(Target target, Dataset history) {

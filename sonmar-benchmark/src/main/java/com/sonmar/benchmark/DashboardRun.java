@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
 final class DashboardRun implements AutoCloseable {
@@ -47,8 +48,8 @@ final class DashboardRun implements AutoCloseable {
     private final Console console;
     private final LiveIngest ingest;
     private final QueryClient client;
+    private @Nullable CpuCosts cpuCosts;
     private boolean isWindowFull;
-
     private boolean isCold = true;
 
     /** The outcome of one measured interval. */
@@ -86,6 +87,20 @@ final class DashboardRun implements AutoCloseable {
         isWindowFull = Workloads.fillWindow(ingest, FILL_TIMEOUT_MICROS, console);
         if (!isWindowFull) {
             console.printLine("Ingest did not catch up before the warm-up, so the offered load was not reached.");
+        }
+    }
+
+    /** Measures ingest without queries for {@code duration}, so that later reports have CPU times for an event and a query. */
+    void measureIngest(Duration duration) {
+        console.printProgress("Measuring ingest alone for %d s", duration.toSeconds());
+        long start = Micros.readClock();
+        long startRowCount = ingest.getAcknowledgedRowCount();
+        MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(duration));
+        try (ClusterMonitor monitor = monitorFactory.apply(interval)) {
+            Micros.sleepUntil(interval.endMicros());
+            cpuCosts = new CpuCosts(
+                    monitor.getCoreCounts(),
+                    (ingest.getAcknowledgedRowCount() - startRowCount) / interval.getSeconds());
         }
     }
 
@@ -163,6 +178,11 @@ final class DashboardRun implements AutoCloseable {
         printLatencies(measurement);
         console.printFailures("Sampled answers whose cut could not be read", client.getSamplingFailures());
         measurement.monitor.printReport(console);
+        Latencies queries = measurement.getQueryLatencies();
+        long answerCount = queries.getCount() - queries.getFailureCount();
+        if (cpuCosts != null && answerCount > 0) {
+            cpuCosts.printQueryCosts(measurement.monitor.getCoreCounts(), answerCount / seconds, console);
+        }
     }
 
     /** Stops ingest. */

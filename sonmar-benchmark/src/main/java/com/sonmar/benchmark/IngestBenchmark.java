@@ -121,6 +121,7 @@ public final class IngestBenchmark {
         console.printLatencyHeader();
         console.printLatencies("acknowledgement", latencies);
         monitor.printReport(console);
+        new CpuCosts(monitor.getCoreCounts(), measuredRowCount.sum() / interval.getSeconds()).printEventCosts(console);
         if (options.tiering == Tiering.CATCH_UP && target instanceof SonmarIngestTarget sonmar) {
             sonmar.measureCatchUp(totalRowCount.sum(), console);
         }

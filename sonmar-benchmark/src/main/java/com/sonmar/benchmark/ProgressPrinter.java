@@ -43,13 +43,12 @@ record ProgressPrinter(DashboardLoad dashboards, LiveIngest ingest, ClusterMonit
         return new Counters(Micros.readClock(), ingest.getAcknowledgedRowCount(), monitor.readCpuTimes());
     }
 
-    /** A role's total falls when one of its processes exits, which leaves that period's figure unknown. */
     private static String formatCoreCounts(Counters earlier, Counters current) {
         return current.cpuTimes.entrySet().stream()
                 .map(role -> {
                     Duration used = role.getValue().minus(earlier.cpuTimes.get(role.getKey()));
                     double coreCount = (double) Micros.fromDuration(used) / (current.timeMicros - earlier.timeMicros);
-                    return role.getKey() + (used.isNegative() ? " -" : String.format(Locale.ROOT, " %.1f", coreCount));
+                    return role.getKey() + String.format(Locale.ROOT, " %.1f", coreCount);
                 })
                 .collect(Collectors.joining(", "));
     }

@@ -24,6 +24,11 @@ public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, L
         return options.warmUp().plus(options.duration());
     }
 
+    /** Returns how long ingest runs alone before the queries, to measure the CPU time of an event. */
+    Duration getIngestOnlyDuration() {
+        return Duration.ZERO;
+    }
+
     /** Returns the disk space that it needs beyond that of the dashboards' load. */
     double getExtraDiskBytes() {
         return 0;

@@ -84,6 +84,13 @@ final class DashboardCommands {
                 description = "Answers of each query class to check (default 30).")
         int checkCount = 30;
 
+        @Option(
+                names = "--history-dir",
+                paramLabel = "DIR",
+                description = "Saves the imported history there, or reuses that of a run with the same data and nodes.")
+        @Nullable
+        Path historyDirectory;
+
         DashboardWorkload(Duration defaultDuration) {
             duration = defaultDuration;
         }
@@ -110,7 +117,8 @@ final class DashboardCommands {
                     timeout,
                     fill,
                     checkCount,
-                    seed);
+                    seed,
+                    historyDirectory);
         }
     }
 
@@ -163,10 +171,12 @@ final class DashboardCommands {
         @Override
         boolean runWorkload(Console console) {
             if (peer != null
-                    && (fill != DashboardBenchmark.Fill.LOG || workload != DashboardBenchmark.Workload.STANDARD)) {
+                    && (fill != DashboardBenchmark.Fill.LOG
+                            || workload != DashboardBenchmark.Workload.STANDARD
+                            || historyDirectory != null)) {
                 throw new ParameterException(
                         Objects.requireNonNull(spec).commandLine(),
-                        "--peer %s supports neither --fill import nor --workload varied".formatted(peer));
+                        "--peer %s does not support --fill import, --workload varied or --history-dir".formatted(peer));
             }
             DashboardBenchmark benchmark = new DashboardBenchmark(
                     findsMaxRate

@@ -101,7 +101,7 @@ public final class ClusterOptions {
         return basePort;
     }
 
-    int getNodeCountOrDefault(Role role) {
+    public int getNodeCountOrDefault(Role role) {
         return nodeCounts.getOrDefault(role, requireNonNull(DEFAULT_NODE_COUNTS.get(role)));
     }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ public final class ObjectStoreHandler implements HttpHandler {
 
     private final S3Operations operations;
     private final FaultInjector faults;
+    private final LongAdder readBytes = new LongAdder();
 
     public ObjectStoreHandler(Path dataDirectory, FaultInjector faults) {
         try {
@@ -58,8 +60,16 @@ public final class ObjectStoreHandler implements HttpHandler {
                     throw new IOException("injected lost reply");
                 }
                 response.send(exchange);
+                if (request.method().equals("GET")) {
+                    readBytes.add(response.length());
+                }
             }
         }
+    }
+
+    /** Returns the total size of the bodies of all complete replies to {@code GET}. */
+    long getReadBytes() {
+        return readBytes.sum();
     }
 
     private S3Response execute(S3Request request) {

@@ -3,6 +3,7 @@ package com.sonmar.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.cli.Sonmar;
+import com.sonmar.common.net.PortRange;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ class WorkloadCommandTest {
     private static final String SMALL_DASHBOARDS_RUN =
             "bench dashboards --scale 0.001 --query-rate 3.2 --analysts 0 --warm-up 0s --duration 5s --timeout 2m --checks 1000 --heap 4GiB";
 
+    private static final String NO_WRONG_ANSWER = "Checked [1-9]\\d* answers at their own cuts: 0 wrong";
+
     @TempDir
     Path directory;
 
@@ -25,10 +28,21 @@ class WorkloadCommandTest {
     }
 
     @Test
-    void dashboardsBenchmarkReportsTheColdStartOnAnImportedWindow() {
-        assertThat(runCommand(SMALL_DASHBOARDS_RUN + " --fill import"))
-                .contains("Cold start: 0 of 16 panels failed", "+5 s: ", "The shapes with the highest p99")
-                .containsPattern("Checked [1-9]\\d* answers at their own cuts: 0 wrong");
+    void dashboardsBenchmarkReportsTheColdStartAndReusesItsHistory(@TempDir Path historyDirectory) {
+        try (PortRange ports = PortRange.reserve()) {
+            String command = "%s --fill import --history-dir %s --base-port %d"
+                    .formatted(SMALL_DASHBOARDS_RUN, historyDirectory, ports.getBasePort());
+
+            assertThat(runCommand(command))
+                    .contains("Cold start: 0 of 16 panels failed", "+5 s: ", "The shapes with the highest p99")
+                    .containsPattern(NO_WRONG_ANSWER)
+                    .doesNotContain("Reusing");
+            assertThat(runCommand(command.replace("--warm-up 0s", "--warm-up 5s")))
+                    .contains("Reusing the history", "us per query")
+                    .containsPattern(NO_WRONG_ANSWER)
+                    .containsPattern("Read from the object store: \\d")
+                    .doesNotContain("Loading ", "NaN");
+        }
     }
 
     @Test

@@ -10,37 +10,45 @@ import com.sonmar.benchmark.load.FailureLog;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/** Samples the processes' CPU time and resident memory, and the tiering lag, during a measured interval. */
+/** Samples the processes' resource use, the tiering lag and the object store's reads during a measured interval. */
 public final class ClusterMonitor implements AutoCloseable {
     private static final String LOAD_GENERATOR = "load generator";
+    private static final double MEBIBYTE = 1 << 20;
 
-    private final @Nullable SonmarTarget target;
-    private final List<NodeStatus> tieringNodes;
-    private final Map<String, List<ProcessUsage>> processesByRole = new LinkedHashMap<>();
+    private final Map<String, RoleUsage> usageByRole = new LinkedHashMap<>();
     private final MeasuredInterval interval;
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("monitor").daemon().factory());
     private final FailureLog failures = new FailureLog();
-    private double maxTieringLagSeconds = Double.NaN;
+    private final LongSummaryStatistics ioStallMicros = new LongSummaryStatistics();
+    private final DoubleSummaryStatistics tieringLagSeconds = new DoubleSummaryStatistics();
+
+    /** A restarted node has a new process ID, and its counter starts at 0. */
+    private final Map<Long, Double> objectStoreReadBytesByPid = new HashMap<>();
+
+    private final DoubleSummaryStatistics objectStoreReadBytes = new DoubleSummaryStatistics();
 
     public ClusterMonitor(TemporaryCluster cluster, SonmarTarget target, MeasuredInterval interval) {
-        this(cluster.getNodes(), Map.of(), target, interval);
+        this.interval = interval;
+        for (NodeStatus node : cluster.getNodes()) {
+            usageByRole.computeIfAbsent(
+                    node.role().getLabel(), _ -> new RoleUsage(() -> listProcesses(cluster, node.role())));
+        }
+        startProcessSampling();
+        // A paused node delays only the samples of its own role's metrics.
+        startSampling(() -> sampleTieringLag(cluster, target));
+        startSampling(() -> sampleObjectStoreReads(cluster, target));
     }
 
     /** Monitors only this process, which holds an embedded peer too. */
@@ -50,128 +58,113 @@ public final class ClusterMonitor implements AutoCloseable {
 
     /** Monitors this process and a peer's processes. */
     public ClusterMonitor(Map<String, List<ProcessHandle>> peerProcessesByRole, MeasuredInterval interval) {
-        this(List.of(), peerProcessesByRole, null, interval);
-    }
-
-    private ClusterMonitor(
-            List<NodeStatus> nodes,
-            Map<String, List<ProcessHandle>> peerProcessesByRole,
-            @Nullable SonmarTarget target,
-            MeasuredInterval interval) {
-        this.target = target;
         this.interval = interval;
-        tieringNodes =
-                nodes.stream().filter(node -> node.role() == Role.TIERING).toList();
-        for (NodeStatus node : nodes) {
-            processesByRole
-                    .computeIfAbsent(node.role().getLabel(), _ -> new ArrayList<>())
-                    .add(new ProcessUsage(Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of)));
-        }
-        peerProcessesByRole.forEach((role, handles) -> processesByRole.put(
-                role,
-                handles.stream()
-                        .map(handle -> new ProcessUsage(Optional.of(handle)))
-                        .toList()));
-        processesByRole.put(LOAD_GENERATOR, List.of(new ProcessUsage(Optional.of(ProcessHandle.current()))));
-        thread.submit(this::takeSamples);
+        peerProcessesByRole.forEach((role, processes) -> usageByRole.put(role, new RoleUsage(() -> processes)));
+        startProcessSampling();
     }
 
-    /** Returns the CPU time that each role's running processes have used since they started. */
+    /** Returns the CPU time that each role has used so far. */
     public Map<String, Duration> readCpuTimes() {
-        return ImmutableMap.copyOf(Maps.transformValues(
-                processesByRole,
-                processes -> processes.stream()
-                        .flatMap(usage -> usage.readCpuTime().stream())
-                        .reduce(Duration.ZERO, Duration::plus)));
+        return ImmutableMap.copyOf(Maps.transformValues(usageByRole, RoleUsage::readCpuTime));
+    }
+
+    /** Returns the mean number of cores that each role used in the interval. */
+    public Map<String, Double> getCoreCounts() {
+        return ImmutableMap.copyOf(
+                Maps.transformValues(usageByRole, usage -> usage.getSummary().coreCount()));
     }
 
     /** Prints the usage. Call it after {@link #close}, while the cluster still runs. */
     public void printReport(Console console) {
-        console.printLine("%-16s %9s %7s %9s %17s", "role", "processes", "exited", "CPU cores", "peak resident MiB");
-        processesByRole.forEach((role, processes) -> console.printLine(
-                "%-16s %9d %7d %9.2f %,17d",
-                role,
-                processes.size(),
-                processes.stream()
-                        .filter(usage ->
-                                usage.process.filter(ProcessHandle::isAlive).isEmpty())
-                        .count(),
-                processes.stream().mapToDouble(ProcessUsage::getCoreCount).sum(),
-                processes.stream()
-                                .mapToLong(usage -> usage.maxResidentKibibytes)
-                                .sum()
-                        / 1024));
-        if (!tieringNodes.isEmpty()) {
-            console.printLine("Maximum tiering lag: %.1f s", maxTieringLagSeconds);
+        console.printLine(
+                "%-16s %9s %7s %9s %17s %11s",
+                "role", "processes", "exited", "CPU cores", "peak resident MiB", "disk wait s");
+        usageByRole.forEach((role, usage) -> {
+            RoleUsage.Summary summary = usage.getSummary();
+            console.printLine(
+                    "%-16s %9d %7d %9.2f %,17d %11.1f",
+                    role,
+                    summary.processCount(),
+                    summary.exitedCount(),
+                    summary.coreCount(),
+                    summary.maxResidentKibibytes() / 1024,
+                    summary.waitingThreadCount() * interval.getSeconds());
+        });
+        if (ioStallMicros.getMax() > 0) {
+            console.printLine(
+                    "At least one thread of the machine waited for a disk during %.1f of %.0f s",
+                    Micros.toSeconds(ioStallMicros.getMax() - ioStallMicros.getMin()), interval.getSeconds());
+        }
+        if (objectStoreReadBytes.getCount() > 0) {
+            console.printLine(
+                    "Read from the object store: %,.1f MiB",
+                    (objectStoreReadBytes.getMax() - objectStoreReadBytes.getMin()) / MEBIBYTE);
+        }
+        if (tieringLagSeconds.getCount() > 0) {
+            console.printLine("Maximum tiering lag: %.1f s", tieringLagSeconds.getMax());
         }
         console.printFailures("Monitoring failures", failures);
     }
 
     @Override
     public void close() {
-        thread.shutdownNow();
-        thread.close();
+        threads.shutdownNow();
+        threads.close();
     }
 
-    private void takeSamples() {
-        for (long time = interval.startMicros(); time <= interval.endMicros(); time += Micros.SECOND) {
-            Micros.sleepUntil(time);
-            try {
-                processesByRole.values().forEach(processes -> processes.forEach(ProcessUsage::takeSample));
-                for (NodeStatus node : tieringNodes) {
-                    for (double lag : requireNonNull(target).readMetric(node, "sonmar_tiering_lag_seconds")) {
-                        maxTieringLagSeconds =
-                                Double.isNaN(maxTieringLagSeconds) ? lag : Math.max(maxTieringLagSeconds, lag);
+    private void startProcessSampling() {
+        usageByRole.put(LOAD_GENERATOR, new RoleUsage(() -> List.of(ProcessHandle.current())));
+        startSampling(() -> {
+            usageByRole.values().forEach(RoleUsage::takeSample);
+            ioStallMicros.accept(ProcFiles.readIoStallMicros());
+        });
+    }
+
+    /** Runs {@code sampler} at each second of the interval, on a new thread. */
+    private void startSampling(Runnable sampler) {
+        threads.submit(() -> {
+            for (long time = interval.startMicros(); time <= interval.endMicros(); time += Micros.SECOND) {
+                Micros.sleepUntil(time);
+                try {
+                    sampler.run();
+                } catch (RuntimeException e) {
+                    if (!threads.isShutdown()) {
+                        failures.recordFailure(e);
                     }
                 }
-            } catch (RuntimeException e) {
-                if (!thread.isShutdown()) {
-                    failures.recordFailure(e);
-                }
+            }
+        });
+    }
+
+    private void sampleTieringLag(TemporaryCluster cluster, SonmarTarget target) {
+        for (NodeStatus node : listRunningNodes(cluster, Role.TIERING)) {
+            for (double lag : target.readMetric(node, "sonmar_tiering_lag_seconds")) {
+                tieringLagSeconds.accept(lag);
             }
         }
     }
 
-    private static final class ProcessUsage {
-        private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
-
-        private final Optional<ProcessHandle> process;
-        private final List<CpuSample> cpuSamples = new ArrayList<>();
-        private long maxResidentKibibytes;
-
-        private record CpuSample(long timeMicros, long cpuMicros) {}
-
-        ProcessUsage(Optional<ProcessHandle> process) {
-            this.process = process;
+    private void sampleObjectStoreReads(TemporaryCluster cluster, SonmarTarget target) {
+        for (NodeStatus node : listRunningNodes(cluster, Role.OBJECT_STORE)) {
+            objectStoreReadBytesByPid.put(
+                    requireNonNull(node.pid()),
+                    target.sumMetric(List.of(node), "sonmar_object_store_read_bytes_total"));
         }
-
-        Optional<Duration> readCpuTime() {
-            return process.flatMap(handle -> handle.info().totalCpuDuration());
+        if (!objectStoreReadBytesByPid.isEmpty()) {
+            objectStoreReadBytes.accept(objectStoreReadBytesByPid.values().stream()
+                    .mapToDouble(Double::doubleValue)
+                    .sum());
         }
+    }
 
-        void takeSample() {
-            readCpuTime().ifPresent(cpu -> cpuSamples.add(new CpuSample(Micros.readClock(), Micros.fromDuration(cpu))));
-            process.map(handle -> Path.of("/proc", Long.toString(handle.pid()), "status"))
-                    .filter(Files::exists)
-                    .ifPresent(this::readResidentSize);
-        }
+    private static List<ProcessHandle> listProcesses(TemporaryCluster cluster, Role role) {
+        return listRunningNodes(cluster, role).stream()
+                .map(node -> ProcessHandle.of(requireNonNull(node.pid())))
+                .flatMap(Optional::stream)
+                .toList();
+    }
 
-        double getCoreCount() {
-            return cpuSamples.size() < 2
-                    ? Double.NaN
-                    : (double) (cpuSamples.getLast().cpuMicros - cpuSamples.getFirst().cpuMicros)
-                            / (cpuSamples.getLast().timeMicros - cpuSamples.getFirst().timeMicros);
-        }
-
-        private void readResidentSize(Path statusFile) {
-            try {
-                Matcher matcher = RESIDENT_SIZE.matcher(Files.readString(statusFile));
-                if (matcher.find()) {
-                    maxResidentKibibytes = Math.max(maxResidentKibibytes, Long.parseLong(matcher.group(1)));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
+    private static List<NodeStatus> listRunningNodes(TemporaryCluster cluster, Role role) {
+        return cluster.getNodes(role).stream().filter(NodeStatus::isRunning).toList();
     }
 }

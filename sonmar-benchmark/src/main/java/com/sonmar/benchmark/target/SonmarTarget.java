@@ -261,10 +261,16 @@ public final class SonmarTarget implements Target, AutoCloseable {
                 .sum();
     }
 
+    public void closeIdleSessions() {
+        for (SonmarSession idle = idleSessions.poll(); idle != null; idle = idleSessions.poll()) {
+            idle.disconnect();
+        }
+    }
+
     @Override
     public void close() {
         http.shutdownNow();
-        idleSessions.forEach(SonmarSession::disconnect);
+        closeIdleSessions();
     }
 
     private static Object toParameter(Field field, long value) {

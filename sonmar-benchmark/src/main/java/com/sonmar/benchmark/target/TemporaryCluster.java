@@ -70,8 +70,7 @@ public final class TemporaryCluster implements AutoCloseable {
                 result.directory, diskBytes / GIGABYTE, memoryBytes / GIGABYTE);
         try {
             result.cluster = LocalCluster.startOwned(
-                    result.directory.resolve("cluster"),
-                    options.cluster.setDefaultBasePort(result.ports.getBasePort()));
+                    result.getClusterDirectory(), options.cluster.setDefaultBasePort(result.ports.getBasePort()));
         } catch (RuntimeException e) {
             result.close();
             throw e;
@@ -101,6 +100,17 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Returns the nodes' processes, to kill, pause or start them. */
     public LocalCluster getProcesses() {
         return requireNonNull(cluster);
+    }
+
+    /** Stops all nodes, runs {@code action} and starts them again. */
+    void runStopped(Runnable action) {
+        getProcesses().close();
+        action.run();
+        cluster = LocalCluster.startOwned(getClusterDirectory(), new ClusterOptions());
+    }
+
+    private Path getClusterDirectory() {
+        return directory.resolve("cluster");
     }
 
     public Path getDirectory() {
