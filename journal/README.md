@@ -3,73 +3,94 @@
 Each file here records one design decision: the problem, the options with their numbers, and the choice.
 [bugs/](bugs) has one file for each bug.
 
-## Design decisions
+## Log and metadata
 
-- [The aggregate cache](aggregate-cache.md)
-- [The cost of a panel for each row](aggregation-kernels.md)
-- [The baseline](baseline.md)
-- [Checking answers while ingest runs](benchmark-model.md)
-- [The catalog and pins in ZooKeeper](catalog-and-pins.md)
-- [Review of changed tests](changed-tests.md)
-- [Views across imports and retention](content-changes.md)
-- [Correlated subqueries](correlated-subqueries.md)
-- [The scope of a cut hint](cut-hints.md)
-- [The order of Debezium changes](debezium-ordering.md)
-- [Exactly-once writes](exactly-once-writes.md)
-- [The execution engine](execution-engine.md)
-- [Fault testing on real processes](fault-testing.md)
-- [Faults on separate hosts](faults-on-separate-hosts.md)
-- [The first read of a file](first-read.md)
-- [Flaky tests](flaky-tests.md)
-- [Sessions: fresh cuts and write groups](gateway-sessions.md)
-- [Large joins and aggregations](hash-exchange.md)
-- [History for many shapes](history-on-disk.md)
-- [Hot keys](hot-keys.md)
-- [An idempotency key names one request](idempotency-keys.md)
-- [Idempotency keys on disk, and full log disks](idempotency-storage.md)
-- [Many idle tables](idle-tables.md)
-- [The CPU cost of ingest](ingest-cost.md)
-- [Join order and plan rewrites](join-order.md)
-- [JVM warm-up](jvm-warm-up.md)
-- [The Kafka source and the producer](kafka-source.md)
-- [The key locator and the long tail](key-locator.md)
-- [Keeping large queries from refreshes](large-queries.md)
-- [Recorded problems that are limits, or were not run again](limits-and-bugs.md)
-- [Refusing excess queries](load-shedding.md)
-- [The replicated log](log-design.md)
-- [Starting a log node](log-restart.md)
-- [Memory with a long tail](long-tail-memory.md)
-- [Grouping by millions of keys](many-groups.md)
-- [Leads on memory and growth](memory-leads.md)
-- [Table metadata at millions of files](metadata-scale.md)
-- [Where the metadata waits or refuses](necessary-refusals.md)
-- [Dashboards through outages](outages.md)
-- [Overload after restarts](overload.md)
-- [Writing and reading Parquet](parquet-files.md)
-- [Node processes and their transport](processes-and-transport.md)
-- [Keeping one query from harming a node](query-isolation.md)
-- [Regular expressions: PostgreSQL's groups without backtracking](regular-expressions.md)
-- [Importing a file again](repeated-imports.md)
-- [The request path of a refresh](request-path.md)
-- [Restore from the log disks](restore.md)
-- [Aggregate states that subtract](retractable-aggregates.md)
-- [Scalar functions: PostgreSQL's results on vectors](scalar-functions.md)
-- [Scale: 3 million changes a second and a thousand processes](scale.md)
-- [The uncached scan](scan-path.md)
-- [Security](security.md)
-- [Simulating the whole system](simulation.md)
-- [Checking SQL against PostgreSQL](sql-conformance.md)
-- [SQL planning](sql-planning.md)
-- [Storage: suspected bugs, and what remains open](storage-limits.md)
-- [System catalogs](system-catalogs.md)
-- [The cost of tiering, and catching up](tiering-cost.md)
-- [Recording tiering progress](tiering-progress.md)
-- [Time bounds from any spelling of a condition](time-bounds.md)
-- [Retries of transactions in which only some writes have a key](transaction-retries.md)
-- [The union read: tails, supersession and the key locator](union-read.md)
-- [Panels that are more than one aggregation](varied-panels.md)
-- [View definitions after ALTER TABLE](view-definitions.md)
-- [Views instead of the aggregate cache](views.md)
-- [A worker's collector and threads](worker-latency.md)
-- [Admission control for writes](write-admission.md)
-- [Bounds on what ZooKeeper stores](zookeeper-bounds.md)
+- [log-design](log-design.md): How 3M events a second are replicated to two of three disks, and how a shard recovers from empty, old or corrupt ones.
+- [log-restart](log-restart.md): How a log node serves before it has read its write-ahead log.
+- [idempotency-storage](idempotency-storage.md): Why idempotency keys are on disk, and how full log disks are trimmed.
+- [catalog-and-pins](catalog-and-pins.md): How ZooKeeper stores thousands of catalog versions, and the pins that retain them.
+- [zookeeper-bounds](zookeeper-bounds.md): What limits the size of ZooKeeper's data and transaction logs.
+- [necessary-refusals](necessary-refusals.md): Four cases in which the metadata must wait or refuse, because proceeding can lose data.
+- [restore](restore.md): How a restore recovers acknowledged writes from the log disks.
+
+## Writes and ingestion
+
+- [exactly-once-writes](exactly-once-writes.md): How a retry completed a write whose shards committed independently.
+- [idempotency-keys](idempotency-keys.md): When a key is registered, and what identifies its request.
+- [transaction-retries](transaction-retries.md): Retries of transactions in which only some writes had a key.
+- [hot-keys](hot-keys.md): How an `UPDATE` makes progress on a key that others keep changing.
+- [write-admission](write-admission.md): How a gateway queues or refuses writes beyond its capacity.
+- [ingest-cost](ingest-cost.md): Where the CPU time of an ingested row went.
+- [kafka-source](kafka-source.md): How a Kafka source and the producer store each record once.
+- [debezium-ordering](debezium-ordering.md): How a key's changes keep their order when it moves between partitions.
+- [repeated-imports](repeated-imports.md): How an import recognizes a repeated or corrected file.
+
+## Archive and tiering
+
+- [tiering-progress](tiering-progress.md): How log offsets change atomically with an Iceberg snapshot.
+- [tiering-cost](tiering-cost.md): The CPU time of tiering, and the speed of catching up.
+- [parquet-files](parquet-files.md): The choice of Parquet writer and reader.
+- [metadata-scale](metadata-scale.md): Planning and commits with 8M files in a table.
+- [idle-tables](idle-tables.md): How 2,000 idle tables cause no commits or log reads.
+- [storage-limits](storage-limits.md): Suspected storage bugs that did not hold, and those that remain.
+
+## Dashboard refreshes
+
+- [union-read](union-read.md): How a query merges a snapshot with the log beyond it, at any cut.
+- [key-locator](key-locator.md): How a changed key finds its archived row among many files.
+- [long-tail-memory](long-tail-memory.md): How workers bound their memory while tiering is paused.
+- [aggregate-cache](aggregate-cache.md): The first incremental design, which views replaced.
+- [views](views.md): Incremental views, and why they replaced the aggregate cache.
+- [retractable-aggregates](retractable-aggregates.md): Aggregate states from which expired and replaced rows can be subtracted exactly.
+- [time-bounds](time-bounds.md): How any spelling of a time condition gives the range of rows to read.
+- [varied-panels](varied-panels.md): Incremental joins, distinct counts, percentiles and latest rows.
+- [history-on-disk](history-on-disk.md): Why a worker keeps the history that many shapes read on its disk.
+- [content-changes](content-changes.md): How views outlast imports and retention.
+- [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
+- [request-path](request-path.md): The CPU time of a refresh outside the worker.
+- [worker-latency](worker-latency.md): A worker's collector and thread priorities.
+- [outages](outages.md): How dashboards continue while the object store or the log is down.
+
+## SQL and execution
+
+- [sql-planning](sql-planning.md): Why Sonmar has its own parser and planner, and how plans are reused.
+- [execution-engine](execution-engine.md): The vectorized engine, its repeatable row order and its mergeable aggregates.
+- [scalar-functions](scalar-functions.md): PostgreSQL's exact results from loops over primitive arrays.
+- [regular-expressions](regular-expressions.md): PostgreSQL's match groups without backtracking.
+- [correlated-subqueries](correlated-subqueries.md): Rewriting subqueries as joins with the same NULLs and errors.
+- [join-order](join-order.md): Ordering joins without histograms.
+- [hash-exchange](hash-exchange.md): Spreading large joins and aggregations over workers.
+- [many-groups](many-groups.md): Hash tables for millions of groups.
+- [scan-path](scan-path.md): The speed of an uncached scan beside DuckDB's.
+- [first-read](first-read.md): The cost of a file's first read.
+- [cut-hints](cut-hints.md): Why a cut hint must cover the whole statement.
+- [view-definitions](view-definitions.md): How a view's text follows `ALTER TABLE`.
+- [system-catalogs](system-catalogs.md): How `pg_catalog` is served to drivers and tools.
+- [gateway-sessions](gateway-sessions.md): One cut round for each statement, and the grouping of a batch's writes.
+
+## Overload and isolation
+
+- [overload](overload.md): The admission queue, and what overloaded a cluster after restarts.
+- [load-shedding](load-shedding.md): Which queries a gateway refuses under overload.
+- [large-queries](large-queries.md): How large queries queue, and leave CPU and memory to refreshes.
+- [query-isolation](query-isolation.md): How one query could end a node, and the limits that prevent it.
+- [memory-leads](memory-leads.md): Suspicions of unbounded memory, and the result of checking each.
+
+## Processes and operation
+
+- [processes-and-transport](processes-and-transport.md): The RPC transport, and one process for each node.
+- [jvm-warm-up](jvm-warm-up.md): The cost of starting JVMs, and the class archive.
+- [security](security.md): Loopback without passwords, or TLS and SCRAM throughout.
+- [scale](scale.md): What failed at 3M changes a second and at a thousand processes.
+
+## Testing and measurement
+
+- [baseline](baseline.md): The first measurements of the dashboards workload.
+- [benchmark-model](benchmark-model.md): How a benchmark checks answers while the rows keep changing.
+- [simulation](simulation.md): How blocking production code runs under a seeded scheduler.
+- [fault-testing](fault-testing.md): The design of `bench chaos`, and what it found.
+- [faults-on-separate-hosts](faults-on-separate-hosts.md): Partitions, power loss and wrong clocks on seven hosts.
+- [sql-conformance](sql-conformance.md): What each method of comparison with PostgreSQL found.
+- [flaky-tests](flaky-tests.md): The causes of tests that failed intermittently.
+- [changed-tests](changed-tests.md): A review of whether changed fault tests are as strict as before.
+- [limits-and-bugs](limits-and-bugs.md): Recorded problems that are limits and not bugs.

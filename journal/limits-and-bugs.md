@@ -1,6 +1,6 @@
 # Recorded problems that are limits, or were not run again
 
-The developer, which is a model, compared each recorded problem that has no `bug-` file with what the manual promises. Nothing here was measured again.
+The developer, which is a model, compared each recorded problem that has no file in [bugs](bugs) with what the manual promises. Nothing here was measured again.
 
 ## They break no promise
 
