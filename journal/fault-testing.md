@@ -84,3 +84,19 @@ at 30 operations a second reach about 15 faults a minute each; at 80 a second, a
 
 With C2, seeds 109 and 120 to 128 had 503 faults in 342,575 operations and no safety violation, but four failed the progress check. With C1 alone, at commit 99df4d6,
 seeds 921 to 940 had 1,024 faults and no violation of either kind. That eases the environment, and leaves out races that only C2 exposes.
+
+## Campaigns before release 0.3.0
+
+The first run is of commit 38dfce0e, and the others of cdba4a43 or earlier. None showed a lost write or a wrong answer, but their single statements on narrow rows missed the losses that the
+[changelog](../CHANGELOG.md#check-your-data) lists, and the [known issues](../README.md#known-issues). The hosts are virtual machines on AMD EPYC with 4 GiB a core, whose speeds differ by up to a factor of 2.
+
+| Run | Faults | Operations | Violations |
+| --- | --- | --- | --- |
+| `--faults 50` with seeds 109, 123, 126 and 128, on 8 cores of a busy 32-core host, with the optimizing compiler | 202 | 71,804 | None. The longest wait for a script of schema changes was 74 s. |
+| Seeds 109 and 120 to 128, each on one 8-core host, with the optimizing compiler | 503 | 342,575 | Four of progress: with seeds 109, 123, 126 and 128, the wait for a new script of schema changes to finish reached 126 to 136 s. The limit is 120 s. |
+| Seeds 921 to 940, each on one 8-core host, where the nodes run without the optimizing compiler | 1,024 | Not recorded | None |
+| Four hosts, seed 204 at `--rate 40`: partitions | 5 | 12,975 | None |
+| Seven hosts, seeds 201 and 203: partitions, packet loss, delay, slow disks, power loss | 39 | 86,392 | None |
+| Seven hosts, seed 202: power loss, wrong clocks, full disks, a destroyed host | 12 | 48,678 | None |
+
+In the worst of the runs on 8 cores with the optimizing compiler, 53% of the counter writes succeeded; in the best, 95% of every type.

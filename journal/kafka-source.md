@@ -44,3 +44,17 @@ the two versions below did not run alternately.
 They were stored with the other options, and so in every catalog backup. Encrypting them needs a cluster key that a restore must bring
 along, and still passes the password through SQL text. Kafka's own file provider lets an option name any file on the gateway. So an option
 names a file in one directory, as a whole value: a reference inside a JAAS configuration would not stop a literal password beside it.
+
+## Speed on a busy machine
+
+`FeedBenchmark` gave these figures. These are ranges of three runs, from before Debezium events were parsed twice to order them, on 20 AMD EPYC cores that other work kept at a
+load average near 180, so the rates are lower bounds. Events have six columns; a source's time includes its creation.
+
+| Path | Small load | Large load | Gateway CPU per event, large load |
+| --- | --- | --- | --- |
+| Kafka, JSON, 4 tasks | 10,000 in 0.60–0.64 s | 4M at 422,000–497,000/s | 3.9–5.1 µs |
+| Kafka, Debezium with a 2.7 KB schema, 4 partitions (24 cores, load average near 100) | 2,500 in 0.36–0.66 s | 1M at 35,000–53,000/s | 24–39 µs |
+| One producer | 10,000 in 0.07–0.10 s | 4M at 318,000–340,000/s | 1.5–1.6 µs |
+
+Of 200 single events sent one after another, a Kafka record reached a query's result in a median of 93 ms (at most 868 ms), and
+the producer's was acknowledged in 27 ms (at most 73 ms).

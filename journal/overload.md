@@ -35,7 +35,7 @@ Each row is one run of seed 109, on one of two hosts whose speed varies, so diff
 
 A thread dump then showed about 300 running queries on a gateway after the loss of all workers, because their shapes had been fast
 before it. A query that runs for 3 s now ends its shape's bypass. That showed no gain: the next run of seed 109 had 53% and a stall of
-126 s, and 3 of 9 new seeds [failed](../docs/guarantees.md#results) on that stall too. The problem is not solved. A script has about
+126 s, and 3 of 9 new seeds [failed](fault-testing.md#campaigns-before-release-030) on that stall too. The problem is not solved. A script has about
 20 statements, and with seed 128 the slowest spanned several consecutive outages.
 
 The queue refuses nothing: a timeout would fail the queries of a closed loop of analysts, which succeed if they wait. Writes have no

@@ -73,3 +73,7 @@ the other columns is unspecified, and no shuffle shows that. Shuffling each colu
 
 Still excused: a data error that only PostgreSQL raises, mostly for an invalid literal that no row reaches, and different SQLSTATEs
 when both systems fail. A run fails unless 97% of the answered queries match.
+
+## The fuzzer's counts
+
+`SqlFuzzTest` ran with `fuzz.count=50000` and `fuzz.seed` 3, 5, 6 and 7. Of 24,758 mutated queries that either system answers, 24,313 match and 355 are unsupported. 22 differ where the result is unspecified or PostgreSQL is wrong, 40 are valid only in Sonmar, and 28 raise a data error in one system only. These seeds were rerun after their findings were resolved. Seeds 11 to 13 report an unordered window beside others, whose result is unspecified.
