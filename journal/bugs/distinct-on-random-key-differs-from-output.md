@@ -5,5 +5,5 @@
 - **Cause:** The outputs were evaluated again above the window that selects the rows, where `random()` hashes other row identities. A key was matched with the outputs, but not with other keys.
 - **Fix:** A volatile key becomes a column below the window, which equal outputs read. A key also matches the earlier keys.
 - **Cost:** Such a query gives other rows at a token from before the upgrade.
-- **Open:** A copy in `OVER (...)`, or in an aggregate's argument or `ORDER BY`, still draws separately. No fix was tried.
+- **Later:** [Volatile calls](../volatile-calls.md) fixed the copies in `OVER (...)` and in aggregates.
 - **Test:** `RandomKeyTest`.

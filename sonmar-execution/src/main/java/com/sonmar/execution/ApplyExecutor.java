@@ -2,7 +2,6 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
@@ -29,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a subquery once for each distinct value of its outer references, and joins the results to its input. */
@@ -122,11 +120,7 @@ final class ApplyExecutor {
 
     private PipelineRelation executeCorrelated() {
         List<Expression> inputColumns = Plans.getColumns(node.input());
-        List<Expression> rowTags = findRowTags();
-        PlanNode input = new PlanNode.Evaluated(plans.executeNode(
-                rowTags.isEmpty()
-                        ? node.input()
-                        : new PlanNode.Project(node.input(), Lists.concatenate(inputColumns, rowTags))));
+        PlanNode input = new PlanNode.Evaluated(plans.executeNode(node.input()));
         List<Expression> keys = new ArrayList<>();
         List<PlanNode.Binding> domainBindings = new ArrayList<>();
         Set<Integer> joinColumns = new LinkedHashSet<>();
@@ -135,9 +129,6 @@ final class ApplyExecutor {
             domainBindings.add(new PlanNode.Binding(
                     binding.parameter(), new Expression.ColumnReference(Lists.addIfAbsent(keys, value), value.type())));
             joinColumns.add(Lists.addIfAbsent(keys, toIdentity(value)));
-        }
-        for (Expression tag : ColumnMapping.createReferences(ColumnMapping.getTypes(rowTags), inputColumns.size())) {
-            joinColumns.add(Lists.addIfAbsent(keys, toIdentity(tag)));
         }
         Batch values =
                 plans.collectRows(new PlanNode.Aggregate(new PlanNode.Filter(input, node.guard()), keys, List.of()));
@@ -165,24 +156,6 @@ final class ApplyExecutor {
         return plans.executeNode(node.joinType().outputsPairs() ? new PlanNode.Project(join, outputs) : join);
     }
 
-    /** A subquery that calls {@code random()} runs for each input row, which the bindings or another such call tell from the equal ones. */
-    private List<Expression> findRowTags() {
-        return node.bindings().stream().anyMatch(binding -> OuterReferences.isIdentity(binding.parameter()))
-                ? List.of()
-                : RandomCalls.findCall(node.subquery()).stream().toList();
-    }
-
-    /** Returns the value that the calls of {@code random()} hash in the run for each domain row. */
-    private static long[] getRunIndexes(Batch domain, List<PlanNode.Binding> bindings) {
-        List<Vector> identity = bindings.stream()
-                .filter(binding -> OuterReferences.isIdentity(binding.parameter()))
-                .map(binding -> domain.getColumn(((Expression.ColumnReference) binding.value()).index()))
-                .toList();
-        return identity.isEmpty()
-                ? LongStream.range(0, domain.rowCount()).toArray()
-                : VectorHashes.hashRows(identity, domain.rowCount());
-    }
-
     /** Returns a plan that outputs the domain's columns and then the subquery's. */
     private PlanNode evaluateSubquery(Batch domain, List<DataType> domainTypes, List<PlanNode.Binding> bindings) {
         PlanNode subquery = node.subquery();
@@ -200,12 +173,12 @@ final class ApplyExecutor {
             return decorrelator.decorrelate(subquery);
         }
         List<DataType> types = Lists.concatenate(domainTypes, subquery.getOutputTypes());
-        long[] runIndexes = getRunIndexes(domain, bindings);
+
         List<Batch> results = Lists.mapConcurrently(
                 IntStream.range(0, domain.rowCount()).boxed().toList(), row -> {
                     List<Expression> constants = toConstants(domain, domainTypes, row);
                     PlanNode bound = Plans.rewriteExpressions(
-                            RandomCalls.bindRunIndex(subquery, decorrelator::isCorrelated, runIndexes[row]),
+                            subquery,
                             expression -> Expressions.rewrite(
                                     expression,
                                     part -> OuterReferences.isOuterReference(part)

@@ -24,7 +24,7 @@ public final class GivenRows {
     /**
      * Returns a leaf that outputs {@code rows}.
      *
-     * @param identities one for each row, which orders it and determines its values of {@code random()}
+     * @param identities one for each row, which orders it
      */
     public static PlanNode createLeaf(Batch rows, List<DataType> types, long[] identities) {
         List<Vector> columns = new ArrayList<>(rows.columns());

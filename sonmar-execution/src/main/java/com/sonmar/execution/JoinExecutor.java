@@ -142,29 +142,6 @@ final class JoinExecutor {
                 buildsLeft));
     }
 
-    /**
-     * Like {@link #executeJoin}, but the values of the output's order keys do not depend on how the join runs, as the
-     * input of {@code random()} must not: they are the order keys of both sides, which travel as columns.
-     */
-    PipelineRelation executeJoinWithOrderKeys(
-            JoinType joinType, PipelineRelation leftInput, PipelineRelation rightInput, Expression condition) {
-        PartitionedJoin.Side left = PartitionedJoin.Side.create(leftInput, List.of(), 0);
-        PartitionedJoin.Side right = PartitionedJoin.Side.create(rightInput, List.of(), left.getColumnCount());
-        List<Expression> pairOutputs = Lists.concatenate(left.outputs(), right.outputs());
-        List<OrderKey> pairOrder = Lists.concatenate(left.order(), right.order());
-        Expression boundCondition =
-                RandomCalls.sealCalls(RandomCalls.bindExpression(condition, pairOutputs, pairOrder));
-        return executeJoin(joinType, left.rows().withoutOrder(), right.rows().withoutOrder(), boundCondition)
-                .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
-                                joinType.outputsPairs() ? pairOutputs : left.outputs(),
-                                column -> Expressions.substituteColumns(column, branch.outputs())))
-                        .withOrder((joinType.outputsPairs() ? pairOrder : left.order())
-                                .stream()
-                                        .map(key -> key.withValue(
-                                                Expressions.substituteColumns(key.value(), branch.outputs())))
-                                        .toList()));
-    }
-
     private PipelineRelation prepareProbe(JoinType joinType, PipelineRelation probe, Batch build) {
         PipelineRelation located = !probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES
                 ? runner.moveToGateway(probe)

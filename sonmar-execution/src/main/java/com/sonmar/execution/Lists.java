@@ -18,7 +18,7 @@ public final class Lists {
     }
 
     /** Returns the index of {@code element} in {@code list}, to which it is appended if it is absent. */
-    static <T> int addIfAbsent(List<T> list, T element) {
+    public static <T> int addIfAbsent(List<T> list, T element) {
         int index = list.indexOf(element);
         if (index >= 0) {
             return index;

@@ -47,7 +47,7 @@ final class PartitionedJoin {
     private final Expression condition;
 
     /** One side, whose columns are its outputs, a constant that is NULL in NULL-extended rows, and its order keys. */
-    record Side(PipelineRelation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
+    private record Side(PipelineRelation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
         static Side create(PipelineRelation input, List<Expression> keys, int firstColumn) {
             PipelineRelation marked = PipelineRelation.concatenate(List.of(input));
             PipelineRelation rows = marked.mapBranches(branch -> branch.withOutputs(Lists.concatenate(

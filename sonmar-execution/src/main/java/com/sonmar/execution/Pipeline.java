@@ -78,7 +78,7 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Translates an expression over the outputs to the pipeline's columns, and folds it. */
     Expression bindExpression(Expression expression, EvaluationContext context) {
-        Expression bound = Plans.checkExpressionSize(RandomCalls.bindExpression(expression, outputs, order));
+        Expression bound = Plans.checkExpressionSize(Expressions.substituteColumns(expression, outputs));
         try {
             return ConstantFolder.fold(bound, context);
         } catch (SonmarException e) {

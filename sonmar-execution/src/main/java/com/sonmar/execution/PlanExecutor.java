@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -54,7 +55,7 @@ public final class PlanExecutor {
     private final AggregateExecutor aggregateExecutor;
     private final MemoryBudget budget;
     private final SharedResults sharedResults = new SharedResults();
-    private final RandomCalls randomCalls = new RandomCalls();
+
     private final SubplanRunner subplans = new Subplans(RowOrder.REQUIRED);
 
     public PlanExecutor(
@@ -90,8 +91,7 @@ public final class PlanExecutor {
 
     /** Runs {@code plan}, which has no parameters, to completion. Interrupting the thread cancels it. */
     public BatchStream execute(PlanNode plan) {
-        return runner.streamRows(
-                executeNode(subplans.preparePlan(Plans.rewriteExpressions(plan, randomCalls::numberCallSites))));
+        return runner.streamRows(executeNode(subplans.preparePlan(plan)));
     }
 
     private PipelineRelation executeNode(PlanNode plan) {
@@ -119,16 +119,16 @@ public final class PlanExecutor {
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
-                numberGroups(new CollectingAggregateExecutor(subplans, runner, aggregate).execute(aggregateExecutor));
+                new CollectingAggregateExecutor(subplans, runner, aggregate).execute(aggregateExecutor);
             case PlanNode.Aggregate aggregate ->
                 sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
-            case PlanNode.Window window
-            when randomCalls.hasCalls() && RandomCalls.projectCalls(window) instanceof PlanNode projected ->
-                executeNode(projected);
-            case PlanNode.Expansion expansion
-            when randomCalls.hasCalls() && RandomCalls.projectCalls(expansion) instanceof PlanNode projected ->
-                executeNode(projected);
+            case PlanNode.Numbering numbering ->
+                // The input is one local source, whose only order key is the row's index.
+                executeNode(numbering.input())
+                        .mapBranches(branch -> branch.withOutputs(Lists.concatenate(
+                                branch.outputs(),
+                                List.of(Iterables.getOnlyElement(branch.order()).value()))));
             case PlanNode.Window window -> executeWindow(window, null);
             case PlanNode.Expansion expansion ->
                 ExpansionStream.createRelation(
@@ -146,10 +146,10 @@ public final class PlanExecutor {
                                 recorder -> new PlanExecutor(recorder, tableFunctions, context, budget)
                                         .execute(explain.input())));
             case PlanNode.Join join
-            when SemiJoins.canReorder(join) && !randomCalls.hasCalls() ->
+            when SemiJoins.canReorder(join) ->
                 executeNode(SemiJoins.rewriteJoin(join, executeNode(join.right(), RowOrder.IRRELEVANT), runner), order);
             case PlanNode.Join join
-            when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
+            when JoinOrderer.hasChoice(join) ->
                 new JoinOrderer(
                                 new Subplans(order),
                                 runner,
@@ -159,18 +159,8 @@ public final class PlanExecutor {
                         .execute();
             case PlanNode.Join join -> {
                 List<PipelineRelation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
-                JoinExecutor executor = new JoinExecutor(runner, aggregateExecutor, context, 0);
-                if (!randomCalls.hasCalls()) {
-                    yield executor.executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
-                }
-                PipelineRelation joined = executor.executeJoinWithOrderKeys(
-                        join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
-                // Without the constant first key, a join that only filters keeps the row identities, as a replay
-                // requires.
-                yield join.joinType().outputsPairs()
-                        ? joined
-                        : joined.mapBranches(branch -> branch.withOrder(
-                                branch.order().subList(1, branch.order().size())));
+                yield new JoinExecutor(runner, aggregateExecutor, context, 0)
+                        .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };
     }
@@ -204,9 +194,7 @@ public final class PlanExecutor {
         PipelineRelation input = executeNode(new PlanNode.Sort(window.input(), window.getSortKeys()));
         RowLayout layout = RowLayout.create(input);
         BufferedRelation buffered = new BufferedRelation(layout, new SpillBuffer(budget));
-        // The values of random() depend on the order keys, which must therefore not depend on where the window runs.
-        Partitioning partitioning =
-                new Partitioning(layout.getTypes(), randomCalls.hasCalls() ? List.of() : window.partitionColumns());
+        Partitioning partitioning = new Partitioning(layout.getTypes(), window.partitionColumns());
         RankLimit rankLimit = limit == null ? RankLimit.NONE : limit.rankLimit();
         Shuffle rows = runner.shuffleBranches(
                 input,
@@ -235,18 +223,10 @@ public final class PlanExecutor {
     }
 
     private PipelineRelation executeAggregate(PlanNode.Aggregate node) {
-        PipelineRelation groups = aggregateExecutor.executeAggregate(
-                checkInlinedSize(
-                        node,
-                        executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT)),
+        return aggregateExecutor.executeAggregate(
+                checkInlinedSize(node, executeNode(node.input(), RowOrder.IRRELEVANT)),
                 node.groupKeys(),
                 node.aggregates());
-        return numberGroups(groups);
-    }
-
-    /** Only a row number identifies a group for random(). */
-    private PipelineRelation numberGroups(PipelineRelation groups) {
-        return randomCalls.hasCalls() ? numberRows(groups, 0, TopNBuffer.UNLIMITED) : groups;
     }
 
     /** Returns the rows of {@code relation} from index {@code offset} to {@code endRow}, ordered by their row numbers. They may spill. */
@@ -289,7 +269,6 @@ public final class PlanExecutor {
                 && unfiltered
                         instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
                 && key.column() >= keys.size()
-                && !randomCalls.hasCalls()
                 && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)
                 && !FunctionResolver.canFail(having)
                 && ColumnMapping.readsOnly(having, keys.size(), keys.size() + calls.size())

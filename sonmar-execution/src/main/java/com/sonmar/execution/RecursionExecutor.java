@@ -3,14 +3,17 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +68,7 @@ final class RecursionExecutor {
             PlanNode plan = index == 0
                     ? node.seed()
                     : substituteWorkingTable(
-                            RandomCalls.bindRunIndex(
-                                    node.step(), part -> Plans.containsNode(part, this::isWorkingTable), index),
+                            bindIteration(index),
                             SubplanRunner.createLeaf(iterations.getLast(), node.getOutputTypes()));
             iterations.add(selectNewRows(plans.collectRows(plan)));
             memory.resize(seenRows.getSizeInBytes() + ITERATION_OVERHEAD_BYTES * iterations.size());
@@ -75,11 +77,16 @@ final class RecursionExecutor {
     }
 
     private PlanNode substituteWorkingTable(PlanNode plan, PlanNode rows) {
-        return isWorkingTable(plan) ? rows : Plans.rewriteInputs(plan, input -> substituteWorkingTable(input, rows));
+        return node.isWorkingTable(plan)
+                ? rows
+                : Plans.rewriteInputs(plan, input -> substituteWorkingTable(input, rows));
     }
 
-    private boolean isWorkingTable(PlanNode plan) {
-        return plan instanceof PlanNode.WorkingTable table && table.id() == node.id();
+    private PlanNode bindIteration(int index) {
+        List<PlanNode.Binding> iteration = List.of(
+                new PlanNode.Binding(node.getIterationParameter(), new Expression.Constant(Value.ofBigint(index))));
+        return Plans.rewriteExpressions(
+                node.step(), expression -> OuterReferences.substituteValues(expression, iteration));
     }
 
     private Batch selectNewRows(Batch rows) {

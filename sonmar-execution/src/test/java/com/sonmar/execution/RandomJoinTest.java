@@ -18,6 +18,7 @@ import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.memory.SpillSpace;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,15 +40,19 @@ class RandomJoinTest {
     @ParameterizedTest
     @EnumSource(names = {"INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"})
     void givesEachRowItsOwnValueWithEveryStrategy(JoinType joinType, @TempDir Path directory) {
-        Expression random = new Expression.Call("random", List.of(), DataType.DOUBLE);
+
         PlanNode join = new PlanNode.Join(
                 joinType,
                 LEFT,
                 RIGHT,
                 createConjunction(
                         createCall("=", getColumn(LEFT, 1), getColumn(LEFT, RIGHT, 3)),
-                        createCall("<", random, createConstant(DataType.DOUBLE, 0.5))));
-        PlanNode plan = new PlanNode.Project(join, List.of(random, getColumn(join, 1)));
+                        createCall(
+                                "<",
+                                new Expression.Volatile("random", 0, List.of(), DataType.DOUBLE),
+                                createConstant(DataType.DOUBLE, 0.5))));
+        PlanNode plan = VolatileCallBinder.bindPlan(new PlanNode.Project(
+                join, List.of(new Expression.Volatile("random", 1, List.of(), DataType.DOUBLE), getColumn(join, 1))));
 
         List<List<Object>> expected = executePlan(plan, new InMemoryFragmentRunner(TABLES));
 

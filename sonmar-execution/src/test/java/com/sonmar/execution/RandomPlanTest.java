@@ -34,6 +34,7 @@ import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.nio.file.Path;
@@ -112,7 +113,11 @@ class RandomPlanTest {
         for (long seed = 0; seed < PLAN_COUNT / 5; seed++) {
             random = new Random(seed * 7919);
             Map<Long, List<Batch>> tables = Map.of(0L, createBatches(30), 1L, createBatches(6));
-            PlanNode plan = new PlanNode.Project(createPlan(2), List.of(createCall("random"), createCall("random")));
+            PlanNode plan = VolatileCallBinder.bindPlan(new PlanNode.Project(
+                    createPlan(2),
+                    List.of(
+                            new Expression.Volatile("random", 0, List.of(), DataType.DOUBLE),
+                            new Expression.Volatile("random", 1, List.of(), DataType.DOUBLE))));
             List<List<Object>> rows = executePlan(plan, createRunner(tables));
             assertThat(executePlan(plan, createRunner(tables)))
                     .as("seed %d", seed)

@@ -178,12 +178,9 @@ final class CutEvaluator implements AutoCloseable {
         return scan;
     }
 
-    /** A projection that calls {@code random()} is none, because only the executor identifies its rows. */
     static boolean isRowList(PlanNode plan) {
         return plan instanceof PlanNode.Values
-                || (plan instanceof PlanNode.Project project
-                        && isRowList(project.input())
-                        && project.expressions().stream().noneMatch(FunctionResolver::isVolatile));
+                || (plan instanceof PlanNode.Project project && isRowList(project.input()));
     }
 
     private void evaluateRowList(PlanNode plan, Consumer<Batch> consumer) {

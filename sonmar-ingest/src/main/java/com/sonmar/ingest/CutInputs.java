@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
@@ -75,6 +76,7 @@ record CutInputs(List<PlanNode.Scan> scans, boolean usesTime, boolean comparesTi
                         expression,
                         node -> FunctionResolver.dependsOnStatement(node)
                                 && !FunctionResolver.isVolatile(node)
+                                && !RandomCalls.containsCall(node)
                                 && !readsColumns(node));
     }
 

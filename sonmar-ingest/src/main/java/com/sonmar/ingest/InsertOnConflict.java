@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.DataType;
-import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -19,9 +16,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.format.InputRows;
-import com.sonmar.log.entry.BucketRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,7 +29,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** {@code INSERT ... ON CONFLICT} on a keyed table. After a conflict it rereads only its keys, also where its source scans the table. */
 final class InsertOnConflict implements KeyedStatement {
@@ -47,9 +41,7 @@ final class InsertOnConflict implements KeyedStatement {
     InsertOnConflict(
             TableDefinition table, PlanNode source, ConflictAction action, WriteMemoryPool.Reservation memory) {
         this.table = table;
-        this.source = updatesFromOwnTable(table, source, action)
-                ? RandomCallBinder.bindProposedRows(source, table.primaryKey())
-                : source;
+        this.source = source;
         this.action = action;
         this.memory = memory;
     }
@@ -128,10 +120,7 @@ final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public boolean readsOnlyOwnRows() {
-        return !(action instanceof ConflictAction.DoUpdate update)
-                || (!updatesFromOwnTable(table, source, action)
-                        && Stream.concat(Stream.ofNullable(update.condition()), update.newRow().stream())
-                                .noneMatch(FunctionResolver::isVolatile));
+        return !updatesFromOwnTable(table, source, action);
     }
 
     @Override
@@ -256,7 +245,7 @@ final class InsertOnConflict implements KeyedStatement {
     }
 
     private void applyUpdate(
-            ConflictAction.DoUpdate unboundUpdate,
+            ConflictAction.DoUpdate update,
             List<RowReference> existing,
             List<RowReference> excluded,
             EvaluationContext context,
@@ -264,11 +253,6 @@ final class InsertOnConflict implements KeyedStatement {
         List<Vector> columns = new ArrayList<>(
                 RowReference.gatherRows(table.getColumnTypes(), existing).columns());
         columns.addAll(RowReference.gatherRows(table.getColumnTypes(), excluded).columns());
-        // The key's hash identifies the row for random(), whichever other keys are evaluated with it.
-        List<Expression> identity = List.of(new Expression.ColumnReference(columns.size(), DataType.BIGINT));
-        columns.add(LongVector.of(BucketRouter.getKeyHashes(table, new Batch(List.copyOf(columns), existing.size()))));
-        ConflictAction.DoUpdate update =
-                unboundUpdate.rewriteExpressions(expression -> RandomCalls.bindArguments(expression, () -> identity));
         Batch pairs = new Batch(columns, existing.size());
         int[] selected = new int[pairs.rowCount()];
         int count = ExpressionCompiler.compileFilter(

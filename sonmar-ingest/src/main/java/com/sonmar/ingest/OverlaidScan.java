@@ -113,6 +113,9 @@ final class OverlaidScan {
         private final Map<Integer, Long> offsetsByBucket = new HashMap<>(lastOffsetsByBucket);
         private long nextIndex;
 
+        /** Counts down, because no stored row has an offset this high. */
+        private long nextIdentity = Long.MAX_VALUE;
+
         @Override
         public @Nullable Batch readNext() {
             List<RowChanges> merged = new ArrayList<>();
@@ -145,7 +148,7 @@ final class OverlaidScan {
                     .mapToLong(bucket -> switch (column) {
                         case BUCKET -> bucket;
                         case OFFSET -> offsetsByBucket.merge(bucket, 0L, (last, _) -> last + 1);
-                        case ROW_IDENTITY -> throw new IllegalArgumentException("a statement cannot read " + column);
+                        case ROW_IDENTITY -> nextIdentity--;
                     })
                     .toArray());
         }

@@ -104,14 +104,10 @@ final class ReplayPlanner {
         return rewriteAllScans(root, KeyTerms.createForKey(key), false) instanceof PlanNode serial ? serial : source;
     }
 
-    /** Returns null if a scan must stay at the cut, or a subquery would draw other values of {@code random()}. */
+    /** Returns null if a scan must stay at the cut. */
     private @Nullable PlanNode rewriteAllScans(Relation root, KeyTerms terms, boolean omitsOtherKeys) {
-        PlanNode selection = root.node();
-        while (selection instanceof PlanNode.Project project) {
-            selection = project.input();
-        }
         PlanNode rewritten = rewriteNode(root, terms, omitsOtherKeys);
-        return hasSharedScan || Plans.containsNode(selection, Plans::isVolatile) ? null : rewritten;
+        return hasSharedScan ? null : rewritten;
     }
 
     /**
@@ -136,8 +132,7 @@ final class ReplayPlanner {
         while (selection.node() instanceof PlanNode.Project || selection.node() instanceof PlanNode.Sort) {
             selection = selection.inputs().getFirst().relation();
         }
-        if (streamFirstInputs(selection).anyMatch(input -> findPartitionTerms(input) != null)
-                || Plans.containsNode(selection.node(), Plans::isVolatile)) {
+        if (streamFirstInputs(selection).anyMatch(input -> findPartitionTerms(input) != null)) {
             return relation.node();
         }
         // A condition with a subquery on the table would compare the new row with its own version at the cut.

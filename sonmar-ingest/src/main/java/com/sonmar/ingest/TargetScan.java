@@ -70,9 +70,9 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         return !readsHiddenColumns() && hasOnlyRowOperators();
     }
 
-    /** Returns whether the plan only filters and projects the scan, with no function such as {@code random()}. */
+    /** Returns whether the plan only filters and projects the scan. */
     boolean isRowFunction() {
-        return hasOnlyRowOperators() && !Plans.containsNode(plan, Plans::isVolatile);
+        return hasOnlyRowOperators();
     }
 
     /** Returns the plan's output for {@code rows} in place of the scan's. Requires {@link #isRowFunction}. */
@@ -168,7 +168,6 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
                         .toList());
     }
 
-    /** The rows' keys identify them for {@code random()}. */
     static PlanNode createLeaf(PlanNode.Scan replaced, List<RowReference> rows) {
         if (rows.isEmpty()) {
             return new PlanNode.Values(replaced.getOutputTypes(), List.of());

@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** UPDATE or DELETE, whose plan finds the rows. */
@@ -43,9 +42,7 @@ final class UpdateOrDelete implements KeyedStatement {
                     "cannot %s table \"%s\": it is append-only, because it has no primary key",
                     deletes ? "delete from" : "update", table.name());
         }
-        this.source = RandomCallBinder.bindChanges(
-                source,
-                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey());
+        this.source = source;
         target = TargetScan.findScan(this.source);
     }
 

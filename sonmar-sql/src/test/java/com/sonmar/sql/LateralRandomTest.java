@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lateral item calls {@code random()} for each outer row, also if the query does not read its outer reference. */
 class LateralRandomTest {
@@ -47,9 +47,6 @@ class LateralRandomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a part of a subquery without an outer reference draws once",
-            withExceptions = AssertionError.class)
     void drawsAnUncorrelatedPartForEachOuterRow() {
         for (String condition : List.of(
                 "(SELECT max(r) FROM (VALUES (-n), (random())) v (r)) < 0.5",
@@ -63,12 +60,32 @@ class LateralRandomTest {
         }
     }
 
+    /** The expected counts are those of PostgreSQL 15, which joins a derived table that reads no outer column. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (VALUES (random()), (-id)) l (r) | 2000
+            (SELECT -id r UNION ALL SELECT r FROM (SELECT random() r) s) l | 2000
+            (SELECT max(r) r FROM (SELECT random() r) s WHERE id > 0) l | 1000
+            (SELECT r FROM (SELECT random() r) s WHERE id > 0) l | 1
+            (VALUES (random())) l (r) | 1
+            """)
+    void repeatsALateralItemUnlessItIsAJoin(String item, int valueCount) {
+        assertThat(new TestDatabase(new Planner())
+                        .queryRows("SELECT DISTINCT r FROM generate_series(1, 1000) id, LATERAL " + item))
+                .hasSize(valueCount);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a part of a lateral item without an outer reference draws once",
-            withExceptions = AssertionError.class)
-    void drawsAnUncorrelatedPartOfALateralItemForEachRow() {
-        givesEachOuterRowItsOwnValue("(SELECT r FROM (SELECT random() r) s WHERE id > 0) l");
+    void drawsForEachPairOfAnOuterJoinWithASubquery() {
+        assertThat(new TestDatabase(new Planner()).queryRows("""
+                        SELECT a FROM generate_series(1, 400) a LEFT JOIN generate_series(1, 1) b
+                        ON random() < 0.5 AND (SELECT a + b) > 0 WHERE b IS NULL""")).hasSizeBetween(100, 300);
+    }
+
+    @Test
+    void guardsASubqueryByARandomCondition() {
+        assertThat(new TestDatabase(new Planner()).queryRows("""
+                        SELECT CASE WHEN random() > 1 THEN (SELECT generate_series(1, n)) END FROM generate_series(1, 3) n""")).hasSize(3);
     }
 
     /** PostgreSQL plans each of these as a join with the sample, which has one row of each of 100 groups. */
@@ -100,7 +117,6 @@ class LateralRandomTest {
 
     /** Each condition is false or NULL for any one result of its subquery. */
     @Test
-    @ExpectedToFail(value = "each copy of a correlated subquery draws again", withExceptions = AssertionError.class)
     void drawsACopiedSubqueryOnce() {
         for (String condition : List.of(
                 "1 NOT IN (SELECT v FROM (VALUES (1), (NULL)) z (v) WHERE g >= 0 ORDER BY random() LIMIT 1)",
@@ -119,6 +135,7 @@ class LateralRandomTest {
             strings = {
                 "SELECT (SELECT random()) WHERE n > 0",
                 "SELECT r FROM c WHERE n > 0",
+                "SELECT sum(event_id) FROM events TABLESAMPLE BERNOULLI (50) WHERE n > 0",
                 "WITH d AS (SELECT random() r) SELECT r FROM d WHERE n > 0",
                 "WITH RECURSIVE d AS (SELECT random() r) SELECT r FROM d WHERE n > 0",
                 "SELECT count(*) FROM generate_series(1, (random() * 1000)::int) WHERE n > 0"
@@ -131,9 +148,6 @@ class LateralRandomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a part of a WITH query without an outer reference draws once",
-            withExceptions = AssertionError.class)
     void drawsAnUncorrelatedPartOfACommonTableForEachRow() {
         assertThat(new TestDatabase(new Planner()).queryRows("""
                         SELECT DISTINCT (WITH c AS (SELECT r FROM (SELECT random() r) s WHERE n > 0) SELECT r FROM c)
@@ -141,9 +155,6 @@ class LateralRandomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a nested subquery draws a correlated WITH query again",
-            withExceptions = AssertionError.class)
     void repeatsACorrelatedCommonTableInANestedSubquery() {
         assertThat(new TestDatabase(new Planner()).queryRows("""
                         SELECT n FROM generate_series(1, 20) n WHERE (

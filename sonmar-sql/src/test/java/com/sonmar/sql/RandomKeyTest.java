@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key with {@code random()} has the value of the output or the key that it repeats. */
 class RandomKeyTest {
@@ -28,10 +27,24 @@ class RandomKeyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a window's key draws separately from the output", withExceptions = AssertionError.class)
     void drawsAWindowKeyOnce() {
         assertThat(database.queryRows("""
                         SELECT x FROM (SELECT random() x, row_number() OVER (ORDER BY random()) n FROM generate_series(1, 4000)) s
                         WHERE n <= 20 AND x < 0.2""")).hasSize(20);
+    }
+
+    /** Each query returns the rows in which two copies of a key differ. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT FROM (SELECT random() x, max(random()) OVER (PARTITION BY random()) y FROM r) s WHERE x <> y",
+                "SELECT FROM (SELECT row_number() OVER w x, rank() OVER w y FROM r WINDOW w AS (ORDER BY random())) s WHERE x <> y",
+                "SELECT FROM (SELECT floor(random() * 9) x, max(floor(random() * 9)) y FROM r GROUP BY 1) s WHERE x <> y",
+                "SELECT FROM (SELECT array_agg(random() ORDER BY random()) a FROM r) s WHERE a[1] > a[2] OR a[2] > 0.2",
+                "SELECT FROM (SELECT max(random()) x FROM r GROUP BY GROUPING SETS ((), ())) s HAVING min(x) <> max(x)"
+            })
+    void repeatsTheValueOfAKey(String query) {
+        assertThat(database.queryRows("WITH r AS (SELECT generate_series(1, 400) n) " + query))
+                .isEmpty();
     }
 }

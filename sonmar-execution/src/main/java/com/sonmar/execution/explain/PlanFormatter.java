@@ -158,6 +158,7 @@ public final class PlanFormatter {
             case Expression.IsNull test -> formatExpression(test.operand(), names) + " IS NULL";
             case Expression.In in ->
                 formatExpression(in.operand(), names) + formatFunction(" IN ", in.candidates(), names);
+            case Expression.Volatile call -> formatFunction(call.function(), children, names);
             case Expression.Coalesce _ -> formatFunction("coalesce", children, names);
             case Expression.Case branches ->
                 IntStream.range(0, branches.conditions().size())

@@ -33,29 +33,7 @@ public final class ColumnPruner {
                         .toList());
     }
 
-    /** A node that calls {@code random()} runs for each outer row only as long as it reads one of its values. */
-    private static BitSet addCorrelatedColumns(PlanNode plan, BitSet required) {
-        List<List<Expression>> rows = switch (plan) {
-            case PlanNode.Values values -> values.rows();
-            case PlanNode.Project project -> List.of(project.expressions());
-            default -> List.of();
-        };
-        if (rows.isEmpty() || required.cardinality() == rows.getFirst().size() || !Plans.isVolatile(plan)) {
-            return required;
-        }
-        BitSet columns = (BitSet) required.clone();
-        for (List<Expression> row : rows) {
-            for (int column = 0; column < row.size(); column++) {
-                if (Expressions.anyMatch(row.get(column), OuterReferences::isOuterReference)) {
-                    columns.set(column);
-                }
-            }
-        }
-        return columns;
-    }
-
-    private static Pruned pruneNode(PlanNode plan, BitSet readColumns) {
-        BitSet required = addCorrelatedColumns(plan, readColumns);
+    private static Pruned pruneNode(PlanNode plan, BitSet required) {
         return switch (plan) {
             case PlanNode.Scan scan ->
                 new Pruned(new PlanNode.Scan(scan.table(), selectElements(scan.columns(), required)), required);
@@ -103,30 +81,7 @@ public final class ColumnPruner {
 
     /** Keeps the columns that {@code node} reads, and {@code required}. */
     private static Pruned pruneInput(PlanNode node, BitSet required) {
-        PlanNode input = Plans.getInputs(node).getFirst();
-        // Removing an unused operator would change the row identities that random() hashes.
-        // Removing the last outer reference would give all outer rows the same values.
-        boolean keepsAll = Plans.isVolatile(node)
-                && Plans.containsNode(input, part -> isRemovable(part) || outputsOuterReference(part));
-        return pruneNode(
-                input,
-                keepsAll
-                        ? createRange(0, input.getOutputTypes().size())
-                        : addColumns(required, Plans.getExpressions(node)));
-    }
-
-    private static boolean outputsOuterReference(PlanNode node) {
-        return (node instanceof PlanNode.Project
-                        || node instanceof PlanNode.Values
-                        || node instanceof PlanNode.Aggregate)
-                && Plans.getExpressions(node).stream()
-                        .anyMatch(expression -> Expressions.anyMatch(expression, OuterReferences::isOuterReference));
-    }
-
-    private static boolean isRemovable(PlanNode node) {
-        return node instanceof PlanNode.Window
-                || node instanceof PlanNode.Apply
-                || (node instanceof PlanNode.Join join && join.joinType() == JoinType.SINGLE);
+        return pruneNode(Plans.getInputs(node).getFirst(), addColumns(required, Plans.getExpressions(node)));
     }
 
     private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
@@ -205,9 +160,7 @@ public final class ColumnPruner {
 
     /** Merges two projections if one of them only selects columns. */
     private static PlanNode createProject(PlanNode input, List<Expression> expressions) {
-        if (input instanceof PlanNode.Project inner
-                && (areColumns(expressions) || areColumns(inner.expressions()))
-                && addCorrelatedColumns(inner, new BitSet()).isEmpty()) {
+        if (input instanceof PlanNode.Project inner && (areColumns(expressions) || areColumns(inner.expressions()))) {
             return createProject(
                     inner.input(),
                     Plans.rewriteAll(

@@ -9,23 +9,11 @@ import java.util.Set;
 
 /** The parameters by which a subquery reads the row of an enclosing query. Their indexes are negative. */
 public final class OuterReferences {
-    /** Exceeds the number of each outer reference that the binder creates. */
-    private static final int FIRST_IDENTITY_NUMBER = 1 << 30;
-
     private OuterReferences() {}
 
     /** {@code number} counts the outer references of a statement from 0. */
     public static Expression.Parameter create(int number, DataType type) {
         return new Expression.Parameter(-1 - number, type);
-    }
-
-    /** Returns a reference to one of the columns that identify the outer row for {@code random()}. {@code number} counts them from 0. */
-    public static Expression.Parameter createIdentity(int number, DataType type) {
-        return create(FIRST_IDENTITY_NUMBER + number, type);
-    }
-
-    public static boolean isIdentity(Expression expression) {
-        return expression instanceof Expression.Parameter parameter && parameter.index() < -FIRST_IDENTITY_NUMBER;
     }
 
     public static boolean isOuterReference(Expression expression) {

@@ -162,6 +162,15 @@ public sealed interface PlanNode {
         public List<DataType> getOutputTypes() {
             return seed.getOutputTypes();
         }
+
+        public boolean isWorkingTable(PlanNode node) {
+            return node instanceof WorkingTable table && table.id() == id;
+        }
+
+        /** Returns the parameter by which {@code step} reads the number of its iteration. No outer reference has the number {@code id}. */
+        public Expression getIterationParameter() {
+            return OuterReferences.create(id, DataType.BIGINT);
+        }
     }
 
     /** The previous iteration's rows of the enclosing {@link Recursion} with this {@code id}. */
@@ -169,6 +178,15 @@ public sealed interface PlanNode {
         @Override
         public List<DataType> getOutputTypes() {
             return types;
+        }
+    }
+
+    /** Appends the row's index to the rows of a {@link TableFunction}, a {@link Recursion} or a {@link WorkingTable}. */
+    record Numbering(PlanNode input) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return Stream.concat(input.getOutputTypes().stream(), Stream.of(DataType.BIGINT))
+                    .toList();
         }
     }
 

@@ -9,7 +9,6 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +44,7 @@ public final class Plans {
             case PlanNode.Apply node -> List.of(node.input(), node.subquery());
             case PlanNode.Window node -> List.of(node.input());
             case PlanNode.Explain node -> List.of(node.input());
+            case PlanNode.Numbering node -> List.of(node.input());
             case PlanNode.Expansion node -> List.of(node.input());
             case PlanNode.Recursion node -> List.of(node.seed(), node.step());
             case PlanNode.Filter node -> List.of(node.input());
@@ -99,11 +99,6 @@ public final class Plans {
             return expression;
         });
         return expressions;
-    }
-
-    /** Returns whether an expression of this one node calls a function such as {@code random()}. */
-    public static boolean isVolatile(PlanNode plan) {
-        return Iterables.any(getExpressions(plan), FunctionResolver::isVolatile);
     }
 
     public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
@@ -161,6 +156,7 @@ public final class Plans {
                         inputRewriter.apply(node.right()),
                         rewriter.apply(node.condition()));
             case PlanNode.Explain node -> new PlanNode.Explain(inputRewriter.apply(node.input()), node.analyzes());
+            case PlanNode.Numbering node -> new PlanNode.Numbering(inputRewriter.apply(node.input()));
             case PlanNode.Sort node -> new PlanNode.Sort(inputRewriter.apply(node.input()), node.keys());
             case PlanNode.Limit node ->
                 new PlanNode.Limit(

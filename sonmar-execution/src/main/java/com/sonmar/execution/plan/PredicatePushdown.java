@@ -23,11 +23,6 @@ public final class PredicatePushdown {
 
     /** Returns {@code plan} filtered by {@code conjuncts}, none of which is volatile. */
     private static PlanNode pushConjuncts(PlanNode plan, List<Expression> conjuncts) {
-        if (!conjuncts.isEmpty() && Plans.isVolatile(plan)) {
-            // A filter would renumber the rows, and give random() other values than at another reference to this WITH
-            // query.
-            return addFilter(pushPredicates(plan), conjuncts);
-        }
         return switch (plan) {
             case PlanNode.Filter filter -> {
                 List<Expression> movable = new ArrayList<>();
@@ -61,7 +56,9 @@ public final class PredicatePushdown {
             Expression inlined = ColumnMapping.readsOnly(conjunct, 0, definitions.size())
                     ? Plans.checkExpressionSize(Expressions.substituteColumns(conjunct, definitions))
                     : null;
-            if (inlined == null || (!kept.isEmpty() && FunctionResolver.canFail(inlined))) {
+            if (inlined == null
+                    || FunctionResolver.isVolatile(inlined)
+                    || (!kept.isEmpty() && FunctionResolver.canFail(inlined))) {
                 kept.add(conjunct);
             } else {
                 pushed.add(inlined);

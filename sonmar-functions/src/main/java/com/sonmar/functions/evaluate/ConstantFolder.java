@@ -65,7 +65,7 @@ public final class ConstantFolder {
 
     private Expression foldNode(Expression expression) {
         return switch (expression) {
-            case Expression.ColumnReference _, Constant _, Expression.Parameter _ -> expression;
+            case Expression.ColumnReference _, Constant _, Expression.Parameter _, Expression.Volatile _ -> expression;
             case Logical logical when logical.operator() != LogicalOperator.NOT -> foldLogical(logical);
             case Case branches -> foldCase(branches);
             case Coalesce coalesce -> foldCoalesce(coalesce);

@@ -106,6 +106,8 @@ public final class ExpressionCompiler {
             case Expression.Parameter(int index, DataType _) ->
                 throw SqlState.UNDEFINED_PARAMETER.toException("no value is bound to parameter $%d", index + 1);
             case Call call -> createCallEvaluator(call);
+            case Expression.Volatile call ->
+                throw new IllegalArgumentException("the call has no row identity: " + call);
             case Cast cast ->
                 applyKernel(
                         Casts.createKernel(cast.operand().type(), cast.type(), cast.context(), context),

@@ -66,6 +66,14 @@ public sealed interface Expression {
         }
     }
 
+    /**
+     * A call such as {@code random()}, which has another value for each row. All copies of one {@code callSite} agree on a row. Before it
+     * optimizes, the planner replaces the node by a call of {@code function} on the call site and the row's identity.
+     *
+     * @param outerRows the identities of the rows of enclosing queries for which the call is drawn again
+     */
+    record Volatile(String function, int callSite, List<Expression> outerRows, DataType type) implements Expression {}
+
     enum LogicalOperator {
         AND,
         OR,

@@ -35,6 +35,7 @@ public final class Expressions {
         return switch (expression) {
             case ColumnReference _, Constant _, Parameter _ -> List.of();
             case Call call -> call.arguments();
+            case Expression.Volatile call -> call.outerRows();
             case Cast cast -> List.of(cast.operand());
             case Logical logical -> logical.operands();
             case IsNull isNull -> List.of(isNull.operand());
@@ -53,6 +54,8 @@ public final class Expressions {
         return switch (expression) {
             case ColumnReference _, Constant _, Parameter _ -> expression;
             case Call call -> new Call(call.function(), List.copyOf(children), call.type());
+            case Expression.Volatile call ->
+                new Expression.Volatile(call.function(), call.callSite(), List.copyOf(children), call.type());
             case Cast cast -> new Cast(children.getFirst(), cast.type(), cast.context());
             case Logical logical -> new Logical(logical.operator(), List.copyOf(children));
             case IsNull _ -> new IsNull(children.getFirst());
@@ -94,6 +97,10 @@ public final class Expressions {
             }
         }
         return false;
+    }
+
+    public static boolean containsVolatile(Expression expression) {
+        return anyMatch(expression, Expression.Volatile.class::isInstance);
     }
 
     /** Replaces each parameter by its value, cast to the parameter's type. */

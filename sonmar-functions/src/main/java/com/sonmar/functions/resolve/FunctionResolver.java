@@ -61,7 +61,7 @@ public final class FunctionResolver {
         return OVERLOADS.apply(new OverloadKey(call.function(), getTypes(call.arguments())));
     }
 
-    /** Returns whether {@code expression} calls a function such as {@code random()}. */
+    /** Returns whether {@code expression} calls a function with a side effect, such as {@code pg_sleep}. */
     public static boolean isVolatile(Expression expression) {
         return Expressions.anyMatch(expression, FunctionResolver::isVolatileCall);
     }
@@ -81,7 +81,7 @@ public final class FunctionResolver {
      */
     public static boolean dependsOnStatement(Expression expression) {
         return Expressions.anyMatch(expression, node -> switch (node) {
-            case Expression.Parameter _ -> true;
+            case Expression.Parameter _, Expression.Volatile _ -> true;
             case Expression.Call call -> {
                 Set<Trait> traits = getFunction(call).traits();
                 yield traits.contains(Trait.USES_CUT) || traits.contains(Trait.VOLATILE);

@@ -34,6 +34,7 @@ public record ScalarFunction(
         ACCEPTS_NULL,
         USES_TIME_ZONE,
         USES_CUT,
+        /** Has a side effect, so a call is neither folded nor moved. */
         VOLATILE
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.functions.scalar;
 
 import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SonmarException;
@@ -18,6 +19,9 @@ import java.util.function.Function;
 
 /** Functions of the cut and the session, {@code random} and {@code pg_sleep}. */
 final class SessionFunctions {
+    /** An arbitrary value, which a key is unlikely to have. */
+    private static final long NULL_BITS = 0xa3c59ac2f0d1b847L;
+
     private SessionFunctions() {}
 
     static void register(FunctionRegistry registry) {
@@ -48,9 +52,13 @@ final class SessionFunctions {
         defineSessionCall(registry, "pg_terminate_backend", DataType.BOOLEAN, DataType.INTEGER);
         defineSessionCall(registry, "set_config", DataType.TEXT, DataType.TEXT, DataType.TEXT, DataType.BOOLEAN);
         registry.define("random")
-                .withTraits(Trait.VOLATILE, Trait.USES_CUT, Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .withTraits(Trait.USES_CUT, Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
                 .withTypeRule(types -> new Signature(types, DataType.DOUBLE))
                 .implement(SessionFunctions::createRandomKernel);
+        registry.define("hash values")
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .withTypeRule(types -> new Signature(types, DataType.BIGINT))
+                .implement(site -> (arguments, count) -> LongVector.of(hashArguments(site, 0, arguments, count)));
         registry.define("pg_sleep")
                 .withParameters(DataType.DOUBLE)
                 .withResult(DataType.TEXT)
@@ -108,20 +116,26 @@ final class SessionFunctions {
                 .hashUnencodedChars(site.context().getRandomSeed())
                 .asLong();
         return (arguments, count) -> {
-            long[] hashes = new long[count];
-            Arrays.fill(hashes, seed);
-            int argumentIndex = 0;
-            for (Vector argument : arguments) {
-                long[] bits = site.getType(argumentIndex++).equals(DataType.BIGINT)
-                        ? Kernels.getLongs(argument)
-                        : VectorHashes.hashRows(List.of(argument), count);
-                for (int i = 0; i < count; i++) {
-                    hashes[i] = new SplittableRandom(hashes[i] ^ (argument.isNull(i) ? -1 : bits[i])).nextLong();
-                }
-            }
+            long[] hashes = hashArguments(site, seed, arguments, count);
             double[] results = new double[count];
             Arrays.setAll(results, i -> (hashes[i] >>> 11) * 0x1p-53);
             return new DoubleVector(results, null, count);
         };
+    }
+
+    /** A rerun at a cut of an earlier release must repeat its values, so this function must not change. */
+    private static long[] hashArguments(CallSite site, long seed, Vector[] arguments, int count) {
+        long[] hashes = new long[count];
+        Arrays.fill(hashes, seed);
+        int argumentIndex = 0;
+        for (Vector argument : arguments) {
+            long[] bits = site.getType(argumentIndex++).equals(DataType.BIGINT)
+                    ? Kernels.getLongs(argument)
+                    : VectorHashes.hashRows(List.of(argument), count);
+            for (int i = 0; i < count; i++) {
+                hashes[i] = new SplittableRandom(hashes[i] ^ (argument.isNull(i) ? NULL_BITS : bits[i])).nextLong();
+            }
+        }
+        return hashes;
     }
 }

@@ -9,6 +9,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.coordinator.QueryStatistics;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
@@ -119,15 +120,16 @@ final class PlannedStatement implements SessionStatement {
             }
             return execute(parameters);
         }
-        return statement.cutHint() == null && !argumentQuery.isVolatile()
+        return statement.cutHint() == null && !argumentQuery.callsRandom()
                 ? session.executeLogged(sql, () -> executeRead(cut -> toParameters(argumentQuery.startAtCut(cut))))
                 : execute(toParameters(((StatementResult.Rows) argumentQuery.execute(List.of())).batches()));
     }
 
-    private boolean isVolatile() {
+    private boolean callsRandom() {
         try (Lease lease = acquireCut(() -> new Lease(session.getCuts().getSharedQueryCut(), false))) {
             return Plans.containsNode(
-                    ((BoundStatement.Query) planStatement(lease.pinnedCut())).plan(), Plans::isVolatile);
+                    ((BoundStatement.Query) planStatement(lease.pinnedCut())).plan(),
+                    node -> Plans.getExpressions(node).stream().anyMatch(RandomCalls::containsCall));
         }
     }
 

@@ -180,9 +180,7 @@ public final class PlanSignatures {
                     outerValues.getOrDefault(expression, toReference(expression, expression.type()));
                 case Expression.Logical logical ->
                     toReference(List.of(logical.operator(), Set.copyOf(operands)), logical.type());
-                // Its argument numbers the call.
-                case Expression.Call call
-                when call.function().equals("random") -> toReference(call.function(), call.type());
+                case Expression.Volatile call -> toReference(call.function(), call.type());
                 case Expression.Call call
                 when ComparisonOperator.find(call) instanceof ComparisonOperator operator ->
                     toReference(

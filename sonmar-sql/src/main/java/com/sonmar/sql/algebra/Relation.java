@@ -10,6 +10,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -17,6 +18,7 @@ import com.sonmar.functions.format.JsonbSortKey;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -36,10 +38,16 @@ public final class Relation {
     private final int depth;
 
     Relation(PlanNode plan, List<Relation> inputs) {
+        this(
+                plan,
+                1 + inputs.stream().mapToInt(input -> input.operatorCount).sum(),
+                1 + inputs.stream().mapToInt(input -> input.depth).max().orElse(0));
+    }
+
+    private Relation(PlanNode plan, int operatorCount, int depth) {
         this.plan = plan;
-        operatorCount =
-                1 + inputs.stream().mapToInt(input -> input.operatorCount).sum();
-        depth = 1 + inputs.stream().mapToInt(input -> input.depth).max().orElse(0);
+        this.operatorCount = operatorCount;
+        this.depth = depth;
         if (operatorCount > MAX_OPERATOR_COUNT || depth > MAX_DEPTH) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
                     "statement needs more than %d relational operators or %d levels of them",
@@ -73,6 +81,10 @@ public final class Relation {
     /** Returns the plan as it was built. */
     public PlanNode getUnoptimizedPlan() {
         return plan;
+    }
+
+    public Relation rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        return new Relation(Plans.rewriteExpressions(plan, rewriter), operatorCount, depth);
     }
 
     public Relation filter(Expression predicate) {
@@ -167,7 +179,8 @@ public final class Relation {
     /** Returns the optimized plan. */
     public PlanNode toPlan() {
         PlanNode comparable = Plans.rewriteExpressions(
-                plan, expression -> Expressions.rewrite(expression, Relation::compareJsonbKeys));
+                VolatileCallBinder.bindPlan(plan),
+                expression -> Expressions.rewrite(expression, Relation::compareJsonbKeys));
         return ColumnPruner.pruneColumns(PredicatePushdown.pushPredicates(comparable));
     }
 

@@ -7,8 +7,10 @@ import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,7 +42,9 @@ final class SubqueryFlattener {
 
     private PlanNode flatten() {
         while (OuterReferences.readsAny(base, apply.bindings())) {
-            if (Plans.isVolatile(base)) {
+            // A join would copy an output into its condition, where a call has another row identity.
+            if (VolatileCallBinder.hasCall(base)
+                    || Plans.getExpressions(base).stream().anyMatch(FunctionResolver::isVolatile)) {
                 return apply;
             }
             switch (base) {

@@ -45,8 +45,9 @@ final class AggregateBinder {
         this.call = call;
         coercions = binder.getEnvironment().context().getCoercions();
         arguments = call.arguments().stream().map(this::bindArgument).toList();
+        VolatileKeys volatileKeys = VolatileKeys.of(call.withinGroup() ? List.of() : arguments);
         sortKeys = call.orderBy().stream()
-                .map(item -> binder.bind(item.expression()))
+                .map(item -> volatileKeys.addKey(binder.bind(item.expression())))
                 .map(key -> key.type().kind() == TypeKind.UNKNOWN && call.name().equals("percentile_cont")
                         ? coercions.convert(key, DataType.DOUBLE)
                         : call.withinGroup() && WindowBinder.isWindowFunction(call.name())

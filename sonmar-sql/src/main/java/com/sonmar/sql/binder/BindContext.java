@@ -3,7 +3,6 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -30,6 +29,7 @@ final class BindContext {
     private final SqlFunctions sqlFunctions = new SqlFunctions(this);
     private final Placeholders placeholders = new Placeholders();
 
+    private final CallSites callSites = new CallSites();
     private final RelationFactory relations = new RelationFactory();
     private final boolean createsTable;
     private int idCount;
@@ -95,13 +95,13 @@ final class BindContext {
         return hasShape ? LiteralSlots.toExpression(literal) : new Expression.Constant(literal.value());
     }
 
-    /** Numbers the calls of {@code random()}, the outer references and the recursive queries. */
+    /** Numbers the outer references and the recursive queries. */
     int allocateId() {
         return idCount++;
     }
 
-    Expression createRandomCall() {
-        return coercions.createCall("random", List.of(new Expression.Constant(Value.ofBigint(allocateId()))));
+    CallSites getCallSites() {
+        return callSites;
     }
 
     RelationFactory getRelations() {

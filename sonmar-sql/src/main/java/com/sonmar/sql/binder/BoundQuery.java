@@ -31,4 +31,8 @@ record BoundQuery(Relation input, List<String> names, List<Expression> outputs) 
     BoundQuery withAlias(Alias alias) {
         return new BoundQuery(input, FromBinder.applyAlias(alias, names), outputs);
     }
+
+    boolean readsOuterRow(Correlation correlation) {
+        return !correlation.findBindings(toRelation()).isEmpty();
+    }
 }

@@ -102,8 +102,8 @@ record Environment(
             if (definition.recursive()) {
                 visible.put(alias.name(), new RecursiveQueryBinder(extended, definition)::bindReference);
             } else {
-                BoundQuery query = new QueryBinder(extended)
-                        .bindResolved(definition.query())
+                BoundQuery query = context.getCallSites()
+                        .bindSubquery(extended, () -> new QueryBinder(extended).bindResolved(definition.query()))
                         .withAlias(alias);
                 visible.put(alias.name(), () -> query);
             }

@@ -141,7 +141,7 @@ final class ExpressionBinder {
                 coercions.createCall(
                         comparison.symbol() + (comparison.all() ? " all" : " any"),
                         List.of(bind(comparison.operand()), bind(comparison.array())));
-            case Exists exists -> new SubqueryBinder(this, exists.offset(), exists.query()).bindExists();
+            case Exists exists -> SubqueryBinder.bindExists(this, exists.offset(), exists.query());
             case ScalarSubquery subquery -> new SubqueryBinder(this, subquery.offset(), subquery.query()).bindScalar();
             case CaseExpression branches -> bindCase(branches);
             case ArrayConstructor array -> bindArray(array);

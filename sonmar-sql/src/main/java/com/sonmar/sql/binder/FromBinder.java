@@ -78,7 +78,7 @@ final class FromBinder {
         Source result = first;
         for (FromItem item : items) {
             Correlation correlation = new Correlation(context, result.scope(), Clause.FUNCTION_TABLE);
-            Source right = bind(item, environment.withCorrelation(correlation));
+            Source right = bindRightSide(item, environment, correlation);
             Scope scope = result.scope()
                     .concatenate(right.scope().shift(result.relation().getColumnCount()));
             result = new Source(
@@ -115,6 +115,14 @@ final class FromBinder {
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
+    /** Binds an item that may read the row of {@code correlation}, which has the items to its left. */
+    private Source bindRightSide(FromItem item, Environment lateral, Correlation correlation) {
+        int firstSite = context.getCallSites().getNextSite();
+        Source right = bind(item, lateral.withCorrelation(correlation));
+        return new Source(
+                context.getCallSites().repeatLateralItem(right.relation(), firstSite, correlation), right.scope());
+    }
+
     /** {@code lateral} adds the items to the left, which a function or a LATERAL query may read. */
     private Source bind(FromItem item, Environment lateral) {
         return switch (item) {
@@ -128,12 +136,18 @@ final class FromBinder {
                 Source all = bind(table, lateral);
                 Expression fraction = new Expression.Constant(new Value(DataType.DOUBLE, percentage / 100));
                 yield new Source(
-                        all.relation().filter(Expressions.compare("<", context.createRandomCall(), fraction)),
+                        all.relation()
+                                .filter(Expressions.compare(
+                                        "<", context.getCallSites().createSampleCall(), fraction)),
                         all.scope());
             }
             case DerivedTable derived ->
                 toSource(
-                        new QueryBinder(derived.lateral() ? lateral : environment).bindResolved(derived.query()),
+                        context.getCallSites()
+                                .bindDerivedTable(
+                                        lateral,
+                                        () -> new QueryBinder(derived.lateral() ? lateral : environment)
+                                                .bindResolved(derived.query())),
                         derived.alias().name(),
                         derived.alias());
             case FunctionTable function -> bindFunction(function, lateral);
@@ -186,8 +200,11 @@ final class FromBinder {
 
     /** The alias of a function with one column also names that column. */
     private Source bindFunction(FunctionTable function, Environment lateral) {
-        BoundQuery rows = TableFunctionSignatures.bind(
-                new ExpressionBinder(lateral, Scope.EMPTY, Clause.FUNCTION_TABLE), function);
+        BoundQuery rows = context.getCallSites()
+                .bindSubquery(
+                        lateral,
+                        () -> TableFunctionSignatures.bind(
+                                new ExpressionBinder(lateral, Scope.EMPTY, Clause.FUNCTION_TABLE), function));
         Source source = toSource(rows, ColumnLabels.getFunctionLabel(function.call()), function.alias());
         Table table = source.scope().tables().getFirst();
         Field first = table.fields().getFirst();
@@ -208,7 +225,7 @@ final class FromBinder {
         context.enterNesting();
         Source left = bind(join.left(), lateral);
         Correlation correlation = new Correlation(context, left.scope(), Clause.FUNCTION_TABLE);
-        Source right = bind(join.right(), lateral.withCorrelation(correlation));
+        Source right = bindRightSide(join.right(), lateral, correlation);
         context.leaveNesting();
         Scope rightScope = right.scope().shift(left.relation().getColumnCount());
         if (join.natural() || !join.usingColumns().isEmpty()) {
@@ -247,7 +264,8 @@ final class FromBinder {
                             left.getColumns().stream().map(correlation::addReference), right.getColumns().stream())
                     .toList();
             RowSource rightRows = new RowSource(context, right);
-            rightRows.filter(Expressions.substituteColumns(condition, columns));
+            rightRows.filter(context.getCallSites()
+                    .repeatJoinCondition(Expressions.substituteColumns(condition, columns), correlation));
             return join(JoinType.LEFT, left, rightRows.getRelation(), correlation, Expressions.TRUE);
         }
         OuterJoinCondition sides = new OuterJoinCondition(context, left, right);

@@ -158,23 +158,16 @@ final class FunctionBinder {
             case "current_user", "current_role", "session_user", "user" ->
                 parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
             case "write nonce" -> parameters.addSessionValue(new SessionValue.WriteNonce(), DataType.TEXT);
-            case "random" -> bindRandom(call);
+            case "random" -> {
+                checkArgumentCount(call, 0, 0);
+                yield context.getCallSites().createRandomCall();
+            }
             case "grouping" -> bindGrouping(arguments);
             default ->
                 SqlFunctions.isDefined(name)
                         ? functions.inlineCall(name, arguments)
                         : coercions.createCall(name, arguments);
         };
-    }
-
-    /** The argument keeps calls apart, and lets copies of one call agree. The executor adds the row identity. */
-    private Expression bindRandom(FunctionCall call) {
-        checkArgumentCount(call, 0, 0);
-
-        if (binder.getClause() == Clause.ON_CONFLICT) {
-            throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
-        }
-        return context.createRandomCall();
     }
 
     private Expression bindRowSet(FunctionCall call) {

@@ -3,7 +3,6 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
-import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
@@ -37,7 +36,7 @@ final class Grouping {
     private final List<Set<Expression>> sets;
     private final Map<Expression, Integer> keyIndexes = new LinkedHashMap<>();
     private final Map<AggregateCall, Integer> callIndexes = new LinkedHashMap<>();
-    private final boolean hasRandomKey;
+    private final VolatileKeys volatileKeys;
 
     /** Checks that {@code expressions} read input columns only through the keys of {@code sets} and aggregates. */
     Grouping(BindContext context, Scope scope, List<Set<Expression>> sets, List<Expression> expressions) {
@@ -45,7 +44,7 @@ final class Grouping {
         this.scope = scope;
         this.sets = sets.stream().<Set<Expression>>map(LinkedHashSet::new).toList();
         sets.forEach(set -> set.forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size())));
-        hasRandomKey = keyIndexes.keySet().stream().anyMatch(RandomCalls::containsCall);
+        volatileKeys = VolatileKeys.of(keyIndexes.keySet());
         QueryBinder.checkColumnCount(keyIndexes.size());
         expressions.forEach(this::collect);
     }
@@ -55,9 +54,14 @@ final class Grouping {
     }
 
     RowSource aggregate(RowSource input) {
+        List<AggregateCall> unresolvedCalls =
+                Plans.rewriteCalls(List.copyOf(callIndexes.keySet()), volatileKeys::replaceCopies);
+        // Grouping sets repeat each row, which must keep its values.
+        input.projectCalls(Plans.getExpressions(
+                new PlanNode.Aggregate(PlanNode.Values.SINGLE_ROW, List.copyOf(keyIndexes.keySet()), unresolvedCalls)));
         List<Expression> keys = input.resolveAll(List.copyOf(keyIndexes.keySet()));
         List<AggregateCall> calls = new ArrayList<>();
-        for (AggregateCall call : callIndexes.keySet()) {
+        for (AggregateCall call : unresolvedCalls) {
             Expression filter = input.resolve(Objects.requireNonNullElse(call.filter(), Expressions.TRUE));
             calls.add(rebuildCall(
                     call, Plans.rewriteAll(call.arguments(), argument -> input.resolve(argument, filter)), filter));
@@ -168,9 +172,8 @@ final class Grouping {
         }
     }
 
-    /** As in PostgreSQL, a copy of a key with {@code random()} is that key. */
     private Expression matchKey(Expression expression) {
-        return hasRandomKey ? RandomCalls.findCopy(keyIndexes.keySet(), expression) : expression;
+        return volatileKeys.findKey(expression);
     }
 
     private List<Expression> matchArguments(Expression groupingFunction) {

@@ -99,7 +99,7 @@ final class OuterJoinCondition {
                 .map(context::copyOperand)
                 .flatMap(guard -> Expressions.splitConjuncts(guard).stream())
                 .filter(guard -> !Expressions.anyMatch(guard, Placeholders::isPlaceholder)
-                        && !FunctionResolver.isVolatile(guard)
+                        && !Expressions.containsVolatile(guard)
                         && !FunctionResolver.canFail(guard))
                 .toList();
         List<Expression> leftGuards =

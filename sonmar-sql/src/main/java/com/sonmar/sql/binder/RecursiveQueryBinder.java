@@ -37,7 +37,11 @@ final class RecursiveQueryBinder {
         }
         if (!isBinding) {
             isBinding = true;
-            result = bindDefinition().withAlias(definition.alias());
+            result = environment
+                    .context()
+                    .getCallSites()
+                    .bindSubquery(environment, this::bindDefinition)
+                    .withAlias(definition.alias());
             return result;
         }
         if (workingTable == null || isWorkingTableRead) {

@@ -15,7 +15,6 @@ import com.sonmar.functions.expression.Expression.IsNull;
 import com.sonmar.functions.expression.Expression.Logical;
 import com.sonmar.functions.expression.Expression.LogicalOperator;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.binder.Placeholders.Subquery;
@@ -38,7 +37,7 @@ import java.util.stream.Stream;
 final class RowSource {
     private final BindContext context;
     private final Placeholders placeholders;
-    /** The placeholders whose value is valid in every row. */
+    /** The placeholders whose value is valid in every row, and the volatile calls that have a column. */
     private final Map<Expression, Expression> resolved = new HashMap<>();
 
     private Relation relation;
@@ -128,11 +127,12 @@ final class RowSource {
     /** Like {@link #resolve(Expression)}, for an expression that is evaluated only where {@code guard} is true. */
     Expression resolve(Expression expression, Expression guard) {
         if (placeholders.isEmpty() || !Expressions.anyMatch(expression, Placeholders::isPlaceholder)) {
-            return expression;
+            return readProjectedCalls(expression);
         }
         if (resolved.get(expression) instanceof Expression column) {
             return column;
         }
+        projectCalls(List.of(expression));
         if (placeholders.find(expression) instanceof Subquery subquery) {
             Expression result = resolveSubquery(subquery.kind(), prepareSubquery(subquery, expression, guard));
             if (guard.equals(Expressions.TRUE)) {
@@ -164,13 +164,12 @@ final class RowSource {
         return Expressions.withChildren(expression, children);
     }
 
-    /** A copy of a volatile condition could differ from the original, so it guards nothing. */
     private Expression resolveIf(Expression expression, List<Expression> conditions) {
         if (!Expressions.anyMatch(expression, Placeholders::isPlaceholder)) {
-            return expression;
+            return readProjectedCalls(expression);
         }
         List<Expression> conjuncts = conditions.stream()
-                .filter(condition -> !condition.equals(Expressions.TRUE) && !FunctionResolver.isVolatile(condition))
+                .filter(condition -> !condition.equals(Expressions.TRUE))
                 .map(context::copyOperand)
                 .toList();
         return resolve(expression, Expressions.and(conjuncts));
@@ -200,8 +199,10 @@ final class RowSource {
         }
         for (List<Expression> calls : callsByWindow.values()) {
             WindowFunction first = (WindowFunction) Objects.requireNonNull(placeholders.find(calls.getFirst()));
-            List<Expression> keys = Plans.rewriteAll(
-                    Expressions.getChildren(calls.getFirst()).subList(0, first.getKeyCount()), this::resolve);
+            List<Expression> unresolvedKeys =
+                    Expressions.getChildren(calls.getFirst()).subList(0, first.getKeyCount());
+            projectCalls(unresolvedKeys);
+            List<Expression> keys = Plans.rewriteAll(unresolvedKeys, this::resolve);
             List<WindowCall> windowCalls = new ArrayList<>();
             for (Expression call : calls) {
                 List<Expression> arguments = Expressions.getChildren(call);
@@ -264,9 +265,9 @@ final class RowSource {
     }
 
     private SubqueryUse prepareSubquery(Subquery subquery, Expression call, Expression guard) {
+        projectCalls(List.of(call));
         List<Expression> arguments = Plans.rewriteAll(
-                Expressions.getChildren(call),
-                argument -> projectVolatileOperand(applyGuard(guard, resolve(argument, guard))));
+                Expressions.getChildren(call), argument -> applyGuard(guard, resolve(argument, guard)));
         List<PlanNode.Binding> bindings = IntStream.range(
                         0, subquery.parameters().size())
                 .mapToObj(index -> new PlanNode.Binding(subquery.parameters().get(index), arguments.get(index)))
@@ -275,14 +276,36 @@ final class RowSource {
                 subquery.relation(), bindings, arguments.subList(bindings.size(), arguments.size()), guard);
     }
 
-    /** Appends a volatile {@code operand} as a column, because each operator that evaluates it would get another value. */
-    Expression projectVolatileOperand(Expression operand) {
-        if (!FunctionResolver.isVolatile(operand)) {
-            return operand;
+    /**
+     * Gives each volatile call in {@code expressions} a column, which its copies then read. That is necessary where several operators evaluate
+     * a call, because a join or a set-returning function between them changes the row's identity.
+     */
+    void projectCalls(List<Expression> expressions) {
+        Set<Expression> calls = new LinkedHashSet<>();
+        expressions.forEach(expression -> collectCalls(expression, calls));
+        if (calls.isEmpty()) {
+            return;
         }
-        relation = relation.project(Stream.concat(relation.getColumns().stream(), Stream.of(operand))
-                .toList());
-        return relation.getColumns().getLast();
+        int firstColumn = relation.getColumnCount();
+        relation = relation.project(
+                Stream.concat(relation.getColumns().stream(), calls.stream()).toList());
+        recordColumns(List.copyOf(calls), firstColumn);
+    }
+
+    private void collectCalls(Expression expression, Set<Expression> calls) {
+        if (expression instanceof Expression.Volatile && !resolved.containsKey(expression)) {
+            calls.add(expression);
+        } else if (!Placeholders.isPlaceholder(expression) || !resolved.containsKey(expression)) {
+            Expressions.getChildren(expression).forEach(child -> collectCalls(child, calls));
+        }
+    }
+
+    private Expression readProjectedCalls(Expression expression) {
+        return resolved.isEmpty()
+                ? expression
+                : Expressions.rewrite(
+                        expression,
+                        node -> node instanceof Expression.Volatile ? resolved.getOrDefault(node, node) : node);
     }
 
     private Expression resolveSubquery(SubqueryKind kind, SubqueryUse use) {

@@ -1,10 +1,9 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
 import com.sonmar.sql.syntax.ExpressionNode;
@@ -16,13 +15,11 @@ import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds one SELECT, in SQL's order of evaluation: FROM, WHERE, GROUP BY, HAVING, the select list, DISTINCT. */
@@ -40,8 +37,8 @@ final class SelectBinder {
     /** The syntax of each output, or the star that it comes from. */
     private final List<ExpressionNode> outputNodes = new ArrayList<>();
 
-    /** As in PostgreSQL, a key with {@code random()} that repeats an output or one of these is that expression. */
-    private final List<Expression> boundKeys = new ArrayList<>();
+    /** The outputs and the keys, which a later key may repeat. */
+    private final VolatileKeys boundKeys = new VolatileKeys();
 
     SelectBinder(Environment environment, Select select) {
         this.select = select;
@@ -55,6 +52,7 @@ final class SelectBinder {
     Result bind(List<SortItem> orderBy) {
         QueryBinder.checkColumnCount(select.distinctOn().size());
         select.items().forEach(this::bindItem);
+        list.expressions().forEach(boundKeys::addKey);
         RowSource rows = new RowSource(context, from.relation());
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Relation sourceRows = rows.getRelation();
@@ -85,6 +83,7 @@ final class SelectBinder {
             rows.filter(grouping.rewrite(having));
             results = Plans.rewriteAll(results, grouping::rewrite);
         }
+        results = replaceCopiesOfWindowKeys(results);
         int outputCount = list.names().size();
         int sortKeyCount = sortKeys.size();
         if (!distinctKeys.isEmpty()) {
@@ -92,8 +91,8 @@ final class SelectBinder {
             // With ORDER BY, PostgreSQL expands set-returning functions last, unless a key has one.
             boolean expandsLast = !orderBy.isEmpty()
                     && keys.stream().noneMatch(key -> placeholders.contains(key, Placeholders.RowSet.class));
-            List<Expression> resolved = expandsLast ? rows.resolveAllExceptRowSets(results) : rows.resolveAll(results);
-            results = projectVolatileKeys(rows, results, resolved, outputCount);
+            rows.projectCalls(keys);
+            results = expandsLast ? rows.resolveAllExceptRowSets(results) : rows.resolveAll(results);
             rows.selectFirstRows(
                     results.subList(outputCount + sortKeyCount, results.size()),
                     results.subList(outputCount, outputCount + sortKeyCount),
@@ -107,19 +106,15 @@ final class SelectBinder {
         return context.createsTable() ? markDeclaredTypes(result) : result;
     }
 
-    /** Returns {@code resolved}, with one column for each volatile key and the results that equal it. The keys follow the outputs. */
-    private static List<Expression> projectVolatileKeys(
-            RowSource rows, List<Expression> results, List<Expression> resolved, int outputCount) {
-        Map<Expression, Expression> columnsByKey = new HashMap<>();
-        for (int index = outputCount; index < results.size(); index++) {
-            Expression key = resolved.get(index);
-            if (FunctionResolver.isVolatile(key)) {
-                columnsByKey.computeIfAbsent(results.get(index), _ -> rows.projectVolatileOperand(key));
+    private List<Expression> replaceCopiesOfWindowKeys(List<Expression> results) {
+        VolatileKeys keys = new VolatileKeys();
+        results.forEach(result -> Expressions.rewrite(result, node -> {
+            if (placeholders.find(node) instanceof Placeholders.WindowFunction function) {
+                Expressions.getChildren(node).subList(0, function.getKeyCount()).forEach(keys::addKey);
             }
-        }
-        return IntStream.range(0, results.size())
-                .mapToObj(index -> columnsByKey.getOrDefault(results.get(index), resolved.get(index)))
-                .toList();
+            return node;
+        }));
+        return Plans.rewriteAll(results, keys::replaceCopies);
     }
 
     /** Comes last, since a marked expression equals no unmarked key. A sort key stays equal to its output, which may be volatile. */
@@ -219,10 +214,8 @@ final class SelectBinder {
 
     private Expression bindKey(Clause clause, ExpressionNode node, int outputIndex) {
         if (outputIndex == SelectList.NOT_FOUND) {
-            Expression bound = context.getCoercions()
-                    .resolveUnknown(binder.withClause(clause).bind(node));
-            boundKeys.add(RandomCalls.findCopy(boundKeys, RandomCalls.findCopy(list.expressions(), bound)));
-            return boundKeys.getLast();
+            return boundKeys.addKey(context.getCoercions()
+                    .resolveUnknown(binder.withClause(clause).bind(node)));
         }
         Expression key =
                 context.getCoercions().resolveUnknown(list.expressions().get(outputIndex));

@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
@@ -107,8 +108,10 @@ public final class StatementBinder {
 
     private BoundStatement bindCall(ExpressionNode.FunctionCall call) {
         ExpressionBinder binder = new ExpressionBinder(Environment.of(context), Scope.EMPTY, Clause.CALL);
-        List<Expression> arguments =
-                Plans.rewriteAll(binder.bindAll(call.arguments()), context.getCoercions()::resolveUnknown);
+        List<Expression> arguments = Plans.rewriteAll(
+                binder.bindAll(call.arguments()),
+                argument ->
+                        VolatileCallBinder.bindExpression(context.getCoercions().resolveUnknown(argument), List.of()));
         return new BoundStatement.Call(
                 call.name(), arguments, context.getParameters().build());
     }

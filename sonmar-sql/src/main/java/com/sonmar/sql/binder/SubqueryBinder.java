@@ -9,7 +9,6 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.JsonbSortKey;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Subquery;
 import com.sonmar.sql.binder.Placeholders.SubqueryKind;
@@ -32,6 +31,10 @@ final class SubqueryBinder {
     private final BoundQuery query;
 
     SubqueryBinder(ExpressionBinder binder, int offset, QueryNode node) {
+        this(binder, offset, node, false);
+    }
+
+    private SubqueryBinder(ExpressionBinder binder, int offset, QueryNode node, boolean isJoin) {
         if (!binder.getClause().hasRowSource()) {
             throw SqlException.forUnsupported(
                     offset, "a subquery in " + binder.getClause().getDescription());
@@ -39,11 +42,17 @@ final class SubqueryBinder {
         this.binder = binder;
         context = binder.getEnvironment().context();
         correlation = new Correlation(context, binder.getScope(), binder.getClause());
-        query = new QueryBinder(binder.getEnvironment().withCorrelation(correlation)).bindResolved(node);
+        Environment environment = binder.getEnvironment().withCorrelation(correlation);
+        CallSites sites = context.getCallSites();
+        int firstSite = sites.getNextSite();
+        BoundQuery bound = sites.bindSubquery(environment, () -> new QueryBinder(environment).bindResolved(node));
+        query = sites.repeatForOuterRows(bound, firstSite, correlation, isJoin);
     }
 
-    Expression bindExists() {
-        return createPlaceholder(SubqueryKind.EXISTS, query.input().project(List.of()), List.of(), DataType.BOOLEAN);
+    static Expression bindExists(ExpressionBinder binder, int offset, QueryNode node) {
+        SubqueryBinder subquery = new SubqueryBinder(binder, offset, node, true);
+        return subquery.createPlaceholder(
+                SubqueryKind.EXISTS, subquery.query.input().project(List.of()), List.of(), DataType.BOOLEAN);
     }
 
     Expression bindScalar() {
@@ -137,7 +146,7 @@ final class SubqueryBinder {
     private List<Expression> toOuterReferences(List<Expression> operands) {
         return Plans.rewriteAll(
                 operands,
-                operand -> FunctionBinder.isConstant(operand) && !FunctionResolver.isVolatile(operand)
+                operand -> FunctionBinder.isConstant(operand) && !Expressions.containsVolatile(operand)
                         ? operand
                         : correlation.addReference(operand));
     }

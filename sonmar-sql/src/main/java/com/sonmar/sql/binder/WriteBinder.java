@@ -6,6 +6,8 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.sql.algebra.Relation;
@@ -118,7 +120,9 @@ final class WriteBinder {
                 ? table.getColumnTypes()
                 : givenColumns.stream().map(table::getColumnType).toList();
         PlanNode plan = context.getPlaceholders().isEmpty()
-                ? new PlanNode.Values(types, rows)
+                ? context.getCallSites().getNextSite() == 0
+                        ? new PlanNode.Values(types, rows)
+                        : VolatileCallBinder.bindPlan(new PlanNode.Values(types, rows))
                 : new QueryBinder(valuesEnvironment).createRows(rows).toPlan();
         if (storesNulls) {
             return plan;
@@ -164,7 +168,10 @@ final class WriteBinder {
                 .concatenate(Scope.of("excluded", names, columns).shift(columns.size()));
         ExpressionBinder binder = new ExpressionBinder(environment, scope, Clause.ON_CONFLICT);
         List<Expression> newRow = bindAssignments(binder, clause.assignments());
-        return new OnConflict.DoUpdate(binder.bindCondition("WHERE", clause.where()), newRow);
+        List<Expression> key = table.primaryKey().stream().map(columns::get).toList();
+        return new OnConflict.DoUpdate(
+                VolatileCallBinder.bindExpression(binder.bindCondition("WHERE", clause.where()), key),
+                Plans.rewriteAll(newRow, value -> VolatileCallBinder.bindExpression(value, key)));
     }
 
     /** The result starts with the table's columns. */

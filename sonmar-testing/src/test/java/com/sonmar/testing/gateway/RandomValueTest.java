@@ -71,6 +71,16 @@ class RandomValueTest {
                 .isEqualTo("6");
     }
 
+    @Test
+    void givesEachConflictingRowItsOwnRandomValue() throws SQLException {
+        client.execute("CREATE TABLE weights (id integer PRIMARY KEY, weight float8); INSERT INTO weights TABLE sales");
+
+        client.execute("INSERT INTO weights TABLE sales ON CONFLICT (id) DO UPDATE SET weight = random()");
+
+        assertThat(client.queryValue("SELECT count(DISTINCT weight) FROM weights"))
+                .isEqualTo("6");
+    }
+
     /** Each condition is true for every value of {@code @}, a random digit. */
     @ParameterizedTest
     @ValueSource(
@@ -98,6 +108,17 @@ class RandomValueTest {
                         client.queryRows(
                                 "SELECT n FROM generate_series(1, 400) n WHERE floor(random() * 12)::int IN (SELECT id FROM sales)"))
                 .hasSizeBetween(100, 300);
+    }
+
+    @Test
+    void givesTheUncommittedRowsOfAnAppendOnlyTableTheirOwnValues() throws SQLException {
+        client.execute("CREATE TABLE draws (value double precision); INSERT INTO draws VALUES (0), (0), (0), (0)");
+        client.execute("CREATE TABLE redrawn (value double precision)");
+
+        client.execute("INSERT INTO draws VALUES (0), (0); INSERT INTO redrawn SELECT random() FROM draws");
+
+        assertThat(client.queryValue("SELECT count(DISTINCT value) FROM redrawn"))
+                .isEqualTo("6");
     }
 
     @Test

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which scans of a write's own table read a concurrently changed row. */
 class ReevaluatedScanTest extends TwoSessionFixture {
@@ -296,9 +295,6 @@ class ReevaluatedScanTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a part of a subquery without an outer reference draws once",
-            withExceptions = AssertionError.class)
     void drawsAnUncorrelatedPartOfACorrelatedSubqueryForEachRow() throws SQLException {
         for (String subquery : List.of(
                 "SELECT max(r) FROM (VALUES (t.n - 1), (random())) v (r)",
