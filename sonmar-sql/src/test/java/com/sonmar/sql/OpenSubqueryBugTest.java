@@ -10,15 +10,6 @@ class OpenSubqueryBugTest {
     private final TestDatabase database = new TestDatabase(new Planner());
 
     @Test
-    @ExpectedToFail(value = "the parser drops the COLLATE of an expression", withExceptions = AssertionError.class)
-    void distinguishesACollatedOuterExpressionAsAGroupingKey() {
-        assertThat(database.queryRows("""
-                        SELECT x FROM (VALUES ('a'), ('b')) v (c), LATERAL (
-                            SELECT c || 'x' AS x FROM generate_series(1, 2) GROUP BY ROLLUP ((c || 'x') COLLATE "C")) s
-                        WHERE x IS NOT NULL""")).hasSize(4);
-    }
-
-    @Test
     @ExpectedToFail(value = "a condition on the other side guards nothing", withExceptions = AssertionError.class)
     void guardsASubqueryOfAnOuterJoinByTheOtherSide() {
         assertThat(database.runStatement("""

@@ -126,3 +126,6 @@ SELECT a, b FROM generate_series(1, 3) a RIGHT JOIN generate_series(2, 4) b ON a
 SELECT a, b FROM generate_series(1, 3) a FULL JOIN generate_series(2, 4) b ON b = CASE WHEN a > 1 THEN a ELSE (SELECT generate_series(1, a)) END
 SELECT a, b FROM generate_series(0, 3) a LEFT JOIN generate_series(1, 3) b ON a = b AND CASE WHEN 6 / a > 2 THEN b = (SELECT 1) ELSE a = b END
 SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 4) b ON CASE WHEN a = 1 THEN b = (SELECT max(a + g) FROM generate_series(0, 1) g) WHEN b = 4 THEN a = (SELECT b - 2) ELSE b = (SELECT max(a + g) FROM generate_series(0, 1) g) - 1 END
+SELECT x FROM (VALUES ('a'), ('b')) v (c), LATERAL (SELECT c || 'x' AS x FROM generate_series(1, 2) GROUP BY ROLLUP ((c || 'x') COLLATE "C")) s
+SELECT c, c COLLATE "C", grouping(c COLLATE "C"), max(c COLLATE "C") FROM (VALUES ('a')) v (c) WHERE c COLLATE "C" > '' GROUP BY ROLLUP (c, c COLLATE "C")
+SELECT c COLLATE "C", 'x'::text COLLATE "C", rank() OVER (ORDER BY c COLLATE "C") FROM (VALUES ('a'), ('b')) v (c) GROUP BY ROLLUP (c) ORDER BY c COLLATE "C"

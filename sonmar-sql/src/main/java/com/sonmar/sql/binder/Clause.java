@@ -28,6 +28,11 @@ enum Clause {
         return allowsWindows() || this == HAVING || this == WINDOW;
     }
 
+    /** Returns whether the clause's expressions are matched with the keys of GROUP BY. */
+    boolean readsGroups() {
+        return this == SELECT || this == HAVING || this == ORDER_BY || this == GROUP_BY || this == WINDOW;
+    }
+
     boolean allowsWindows() {
         return this == SELECT || this == ORDER_BY;
     }

@@ -29,6 +29,7 @@ final class ColumnLabels {
             case TypeCast cast ->
                 TypeOids.getTypeName(Objects.requireNonNullElse(cast.type().elementType(), cast.type()));
             case FunctionCall call -> getLabel(call.arguments().getFirst(), bound, placeholders);
+            case ExpressionNode.Collation collation -> getLabel(collation.operand(), bound, placeholders);
             case CaseExpression _ -> "case";
             default -> "?column?";
         };
@@ -42,6 +43,7 @@ final class ColumnLabels {
     private static @Nullable String findName(ExpressionNode node, Expression bound, Placeholders placeholders) {
         return switch (node) {
             case ColumnName column -> column.name();
+            case ExpressionNode.Collation collation -> findName(collation.operand(), bound, placeholders);
             case FunctionCall call
             when call.name().equals(ExpressionNode.SLICE_FUNCTION)
                     || call.name().equals(ExpressionNode.ROUNDING_FUNCTION) ->

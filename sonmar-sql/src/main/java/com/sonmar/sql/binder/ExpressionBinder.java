@@ -50,14 +50,21 @@ final class ExpressionBinder {
     private final Scope scope;
     private final Clause clause;
     private final Map<String, WindowNode> windows;
+    private final boolean hasGroupingSets;
 
     ExpressionBinder(Environment environment, Scope scope, Clause clause) {
-        this(environment, scope, clause, Map.of());
+        this(environment, scope, clause, Map.of(), false);
     }
 
     /** {@code windows} are those of the WINDOW clause. */
-    ExpressionBinder(Environment environment, Scope scope, Clause clause, Map<String, WindowNode> windows) {
+    ExpressionBinder(
+            Environment environment,
+            Scope scope,
+            Clause clause,
+            Map<String, WindowNode> windows,
+            boolean hasGroupingSets) {
         this.windows = windows;
+        this.hasGroupingSets = hasGroupingSets;
         this.environment = environment;
         this.scope = scope;
         this.clause = clause;
@@ -82,7 +89,7 @@ final class ExpressionBinder {
     }
 
     ExpressionBinder withClause(Clause newClause) {
-        return new ExpressionBinder(environment, scope, newClause, windows);
+        return new ExpressionBinder(environment, scope, newClause, windows, hasGroupingSets);
     }
 
     /** Returns an expression that may contain {@link Placeholders}. */
@@ -121,6 +128,7 @@ final class ExpressionBinder {
             case Literal literal -> context.bindLiteral(literal);
             case ParameterMarker marker -> context.bindParameter(marker.number() - 1);
             case ColumnName column -> bindColumn(column);
+            case ExpressionNode.Collation collation -> bindCollation(collation);
             case Operation operation
             when operation.operands().size() == 2 && operation.operands().getFirst() instanceof RowConstructor ->
                 new PredicateBinder(this).bindRowComparison(operation);
@@ -164,7 +172,7 @@ final class ExpressionBinder {
         for (Correlation outer : environment.correlations()) {
             if (!isTableKnown && outer.getScope().findField(column) instanceof Scope.Field outerField) {
                 context.getNamedRelations().recordUse(uses -> uses.addColumn(column, outer.getScope(), outerField));
-                return markCollation(column, outer.addReference(outerField.value()));
+                return outer.addReference(outerField.value());
             }
             isTableKnown |= qualifier != null && outer.getScope().findTable(qualifier) != null;
         }
@@ -184,11 +192,16 @@ final class ExpressionBinder {
         throw new SqlException(SqlState.UNDEFINED_COLUMN, column.offset(), "column %s does not exist", name);
     }
 
-    /** A collated outer column is another grouping key than the plain one, which keeps its value in that key's subtotal rows. */
-    private Expression markCollation(ColumnName column, Expression reference) {
-        return column.isCollated() && !"default".equals(column.collation())
-                ? new Expression.Coalesce(List.of(reference))
-                : reference;
+    /** A collation matters only with several grouping sets, where a key is NULL in subtotal rows and its operand is not. */
+    private Expression bindCollation(ExpressionNode.Collation collation) {
+        Expression operand = bind(collation.operand());
+        return hasGroupingSets
+                        && clause.readsGroups()
+                        && !collation.name().equals("default")
+                        && operand.type().kind() != TypeKind.UNKNOWN
+                ? context.getPlaceholders()
+                        .add(new Placeholders.Collation(collation.name()), List.of(operand), operand.type())
+                : operand;
     }
 
     /** Binds {@code s.f} as {@code f(s)} if {@code s} is both a table and its only column, as the alias of a function is. */

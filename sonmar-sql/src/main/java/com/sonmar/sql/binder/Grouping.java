@@ -59,7 +59,8 @@ final class Grouping {
         // Grouping sets repeat each row, which must keep its values.
         input.projectCalls(Plans.getExpressions(
                 new PlanNode.Aggregate(PlanNode.Values.SINGLE_ROW, List.copyOf(keyIndexes.keySet()), unresolvedCalls)));
-        List<Expression> keys = input.resolveAll(List.copyOf(keyIndexes.keySet()));
+        List<Expression> keys =
+                input.resolveAll(Plans.rewriteAll(List.copyOf(keyIndexes.keySet()), this::removeCollations));
         List<AggregateCall> calls = new ArrayList<>();
         for (AggregateCall call : unresolvedCalls) {
             Expression filter = input.resolve(Objects.requireNonNullElse(call.filter(), Expressions.TRUE));
@@ -84,11 +85,21 @@ final class Grouping {
                 new ColumnReference(
                         keyIndexes.size() + (sets.size() == 1 ? 0 : 1) + Objects.requireNonNull(callIndexes.get(call)),
                         call.type());
+            case Placeholders.Collation _ ->
+                rewrite(Expressions.getChildren(expression).getFirst());
             case GroupingFunction _ -> rewriteGroupingFunction(matchArguments(expression));
             case null, default ->
                 Expressions.withChildren(
                         expression, Plans.rewriteAll(Expressions.getChildren(expression), this::rewrite));
         };
+    }
+
+    private Expression removeCollations(Expression key) {
+        return Expressions.rewrite(
+                key,
+                node -> context.getPlaceholders().find(node) instanceof Placeholders.Collation
+                        ? Expressions.getChildren(node).getFirst()
+                        : node);
     }
 
     /** An empty set has a group even without input, so it gets one more row, which every aggregate filters out. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of expressions that need a relational operator. The expression binder puts a call with a reserved name in
- * their position; {@link Grouping} replaces the aggregates, and {@link RowSource} the others.
+ * their position; {@link Grouping} replaces the aggregates and collations, and {@link RowSource} the others.
  */
 final class Placeholders {
     private static final String PREFIX = "$";
@@ -29,6 +29,9 @@ final class Placeholders {
 
     /** The placeholder's arguments are the keys that GROUPING tests. */
     record GroupingFunction() implements Placeholder {}
+
+    /** The placeholder's argument with COLLATE, which is another grouping key than the argument itself. */
+    record Collation(String name) implements Placeholder {}
 
     enum SubqueryKind {
         SCALAR,

@@ -46,7 +46,11 @@ final class SelectBinder {
         placeholders = context.getPlaceholders();
         from = new FromBinder(environment).bindAll(select.from());
         binder = new ExpressionBinder(
-                environment, from.scope(), Clause.SELECT, WindowBinder.resolveDefinitions(select.windows()));
+                environment,
+                from.scope(),
+                Clause.SELECT,
+                WindowBinder.resolveDefinitions(select.windows()),
+                select.groupBy() != null && select.groupBy().sets().size() > 1);
     }
 
     Result bind(List<SortItem> orderBy) {
@@ -187,8 +191,8 @@ final class SelectBinder {
 
     /** With COLLATE a name is an expression, which also reads the columns of the enclosing queries. */
     private boolean isCollatedColumn(ExpressionNode node) {
-        return node instanceof ColumnName column
-                && column.isCollated()
+        return node instanceof ExpressionNode.Collation collation
+                && collation.operand() instanceof ColumnName column
                 && Stream.concat(
                                 Stream.of(from.scope()),
                                 binder.getEnvironment().correlations().stream().map(Correlation::getScope))

@@ -15,6 +15,9 @@ record SelectList(List<String> names, List<Expression> expressions) {
 
     /** Returns the index of the column that a bare name or an integer refers to; {@link #NOT_FOUND} for other nodes. */
     int findIndex(String clause, ExpressionNode node) {
+        if (node instanceof ExpressionNode.Collation collation) {
+            return findIndex(clause, collation.operand());
+        }
         if (node instanceof Literal literal) {
             if (literal.value().type().kind() != TypeKind.INTEGER
                     || !(literal.value().object() instanceof Long position)) {

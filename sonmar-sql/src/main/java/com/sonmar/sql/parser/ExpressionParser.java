@@ -275,7 +275,6 @@ final class ExpressionParser {
         return FunctionCall.of(offset, "timezone", List.of(parseAbove(Precedence.TIME_ZONE), operand));
     }
 
-    /** All text has the C collation, so naming it changes no value. */
     private ExpressionNode parseCollation(ExpressionNode operand) {
         int offset = tokens.next().start();
         tokens.acceptSequence("pg_catalog", ".");
@@ -283,9 +282,7 @@ final class ExpressionParser {
         if (!collation.equals("C") && !collation.equals("POSIX") && !collation.equals("default")) {
             throw SqlException.forUnsupported(offset, "collation \"" + collation + "\"");
         }
-        return operand instanceof ExpressionNode.ColumnName column
-                ? new ExpressionNode.ColumnName(column.offset(), column.qualifier(), column.name(), collation)
-                : operand;
+        return new ExpressionNode.Collation(operand.offset(), operand, collation);
     }
 
     private static ExpressionNode negateIf(boolean negated, int offset, ExpressionNode operand) {

@@ -24,20 +24,10 @@ public sealed interface ExpressionNode {
     /** {@code $number}, from 1. */
     record ParameterMarker(int offset, int number) implements ExpressionNode {}
 
-    /** {@code collation} is that of a following COLLATE clause. */
-    record ColumnName(
-            int offset,
-            @Nullable String qualifier,
-            String name,
-            @Nullable String collation) implements ExpressionNode {
-        public ColumnName(int offset, @Nullable String qualifier, String name) {
-            this(offset, qualifier, name, null);
-        }
+    record ColumnName(int offset, @Nullable String qualifier, String name) implements ExpressionNode {}
 
-        public boolean isCollated() {
-            return collation != null;
-        }
-    }
+    /** {@code operand COLLATE name}. All text has the C collation, so it changes no value. */
+    record Collation(int offset, ExpressionNode operand, String name) implements ExpressionNode {}
 
     record Star(int offset, @Nullable String qualifier) implements ExpressionNode {}
 
