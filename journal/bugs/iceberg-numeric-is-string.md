@@ -5,7 +5,7 @@
 - **Cause:** The column took the expression's internal type: no precision, which an Iceberg decimal needs, or the narrowest one that holds the result.
 - **Fix:** Unless the output is a source column, or a cast in the statement names its type, it is `numeric(38,s)`. `NumericScales` derives `s` from the plan.
   Since nobody declared the scale, the column refuses a value that it would have to round.
-- **State:** open for a scale that can exceed 18, as a quotient's does, and for a column of an earlier release, whose type Iceberg cannot change.
+- **State:** A quotient [is now rounded](../stored-quotients.md). A column of an earlier release stays a string, because Iceberg cannot change its type.
 - **Rejected:** Refusing every quotient breaks `CREATE TABLE AS SELECT avg(...)`. A fixed scale of 24 was tried, and a tester showed that it refuses averages from 1e14, products of quotients
   and copies of old columns, which all worked before. Rounding gives values other than PostgreSQL's.
 - **Why no fix keeps every value:** Iceberg's only exact numeric type is `decimal(p,s)`, with `p` at most 38 and one `s` for the column, which no schema change may alter.
@@ -15,4 +15,4 @@
   What remains is to round, to refuse or to store the exact digits as a string, and only the last changes no value.
 - **Cost:** Values have trailing zeros up to `s`. A later value with more decimals, or any with over 38 - `s` integer digits (at least 20), fails with `22003`.
   A computed column that had at most 18 digits now has the slower representation of wide numbers, unless it is cast; not measured.
-- **Test:** `DerivedNumericTest`, whose `archivesAQuotientAsADecimal` is expected to fail.
+- **Test:** `DerivedNumericTest`.

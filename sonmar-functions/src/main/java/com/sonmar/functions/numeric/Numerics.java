@@ -17,6 +17,9 @@ import java.util.stream.LongStream;
 public final class Numerics {
     public static final int MAX_SCALE = 16_383;
 
+    /** The column type that CREATE TABLE AS gives a value whose decimals depend on the data. See journal/stored-quotients.md. */
+    public static final DataType STORED_QUOTIENT_TYPE = DataType.ofNumeric(38, 18);
+
     public static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_RESULT_SCALE = 1000;
     public static final int MIN_SIGNIFICANT_DIGITS = 16;

@@ -6,8 +6,10 @@ import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.Views;
@@ -111,10 +113,14 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
 
     /** Nobody declared the precision that CREATE TABLE AS derives, so it matches that of any {@code numeric}. */
     private static boolean isColumnCompatible(Column left, Column right) {
-        return left.type().refusesRounding() || right.type().refusesRounding()
+        return isDerivedType(left.type()) || isDerivedType(right.type())
                 ? left.name().equals(right.name())
                         && left.type().kind() == right.type().kind()
                 : left.equals(right);
+    }
+
+    private static boolean isDerivedType(DataType type) {
+        return type.refusesRounding() || type.equals(Numerics.STORED_QUOTIENT_TYPE);
     }
 
     private void checkNoCycle(View view, long sourceId) {

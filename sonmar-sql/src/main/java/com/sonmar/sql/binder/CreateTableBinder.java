@@ -11,6 +11,7 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TypeOids;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.Identifier;
@@ -36,9 +37,6 @@ final class CreateTableBinder {
 
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
-
-    /** Leaves 20 integer digits. A quotient's decimals depend on the data, and exceed it. */
-    private static final int MAX_DERIVED_SCALE = 18;
 
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
@@ -81,7 +79,7 @@ final class CreateTableBinder {
                     ? node.columnNames().get(index)
                     : new Identifier(0, output.name());
             DataType type = output.type().kind() == TypeKind.NUMERIC && !hasDeclaredType(query.plan(), index)
-                    ? createDerivedType(output.type(), scales.get(index))
+                    ? createDerivedType(scales.get(index))
                     : output.type();
             if (!type.equals(DataType.NUMERIC)) {
                 checkColumnType(name, type);
@@ -186,11 +184,12 @@ final class CreateTableBinder {
         };
     }
 
-    /** Without a small enough {@code scale}, the column keeps the scale of each value, which Iceberg can store only as a string. */
-    private static DataType createDerivedType(DataType type, int scale) {
-        return type.equals(DataType.NUMERIC) && scale > MAX_DERIVED_SCALE
-                ? type
-                : new DataType(TypeKind.NUMERIC, MAX_NUMERIC_PRECISION, scale, null, true);
+    /** Only a quotient is rounded. A column with the {@code scale} of its expression refuses a value with more decimals. */
+    private static DataType createDerivedType(int scale) {
+        return scale == NumericScales.UNBOUNDED
+                ? Numerics.STORED_QUOTIENT_TYPE
+                : new DataType(
+                        TypeKind.NUMERIC, MAX_NUMERIC_PRECISION, Math.min(scale, MAX_NUMERIC_PRECISION), null, true);
     }
 
     TableDefinition bind() {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** Derives the largest number of decimals that each {@code numeric} column of a plan can have. */
 final class NumericScales {
     /** The scale of a value whose decimals depend on the data, such as a quotient. */
-    private static final int UNBOUNDED = Numerics.MAX_SCALE;
+    static final int UNBOUNDED = Numerics.MAX_SCALE;
 
     private NumericScales() {}
 

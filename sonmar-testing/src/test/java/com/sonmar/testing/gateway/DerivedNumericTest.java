@@ -15,10 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
-/** A {@code numeric} column of CREATE TABLE AS holds each value exactly, and is an Iceberg decimal if its scale is known. */
+/** A {@code numeric} column of CREATE TABLE AS is an Iceberg decimal, which rounds only quotients. */
 class DerivedNumericTest {
     private static TestCluster cluster;
     private static SqlClient client;
@@ -52,6 +51,7 @@ class DerivedNumericTest {
             2 | SELECT max(amount) FROM sales
             2 | SELECT -amount FROM sales
             1 | VALUES (1.5), (NULL)
+            20 | SELECT rate * rate * rate * rate FROM sales
             """)
     void archivesTheValuesOfTheQueryAsDecimals(int expectedScale, String query) throws Exception {
         assertThat(createTotals(query)).isEqualTo("decimal(38, " + expectedScale + ")");
@@ -67,8 +67,8 @@ class DerivedNumericTest {
                 "sum((id / rate) * (rate / id))",
                 "1e-39"
             })
-    void storesAndCopiesAValueWithUnlimitedDecimals(String expression) throws SQLException {
-        String query = "SELECT " + expression + " FROM sales";
+    void storesAndCopiesEveryDigitOfACastToNumeric(String expression) throws SQLException {
+        String query = "SELECT (" + expression + ")::numeric FROM sales";
         client.execute("DROP TABLE IF EXISTS quotients, copied");
         client.execute("CREATE TABLE quotients AS " + query);
         client.execute("CREATE TABLE copied AS TABLE quotients");
@@ -76,10 +76,39 @@ class DerivedNumericTest {
         assertThat(client.queryRows("TABLE copied")).isEqualTo(client.queryRows(query));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            -0.380000000000000000 | avg(amount)
+            0.666666666666666667 | sum(id) / 4.5
+            9223372036854775807.000000000000000000 | avg(9223372036854775807)
+            0.000000000000000000 | max(rate) / 7e20
+            """)
+    void archivesAQuotientAsADecimal(String expectedValue, String expression) throws Exception {
+        String query = "SELECT " + expression + " FROM sales";
+        assertThat(createTotals(query)).isEqualTo("decimal(38, 18)");
+        client.execute("INSERT INTO totals " + query);
+
+        assertThat(client.queryRows("SELECT DISTINCT total::text FROM totals")).containsExactly(List.of(expectedValue));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            avg(amount) * 1e21 | less than 10^20
+            1e-39 | more decimals than the type numeric(38,38)
+            """)
+    void refusesAValueThatDoesNotFit(String expression, String expectedMessage) {
+        assertThatThrownBy(() -> client.execute("CREATE TABLE refused AS SELECT " + expression + " FROM sales"))
+                .hasMessageContaining(expectedMessage);
+        client.assertFails("42P01", "TABLE refused");
+    }
+
     @Test
-    @ExpectedToFail(value = "no decimal type holds every quotient", withExceptions = AssertionError.class)
-    void archivesAQuotientAsADecimal() throws Exception {
-        assertThat(createTotals("SELECT avg(amount) FROM sales")).startsWith("decimal");
+    void aViewSwitchesFromAnAverageToItsStoredResult() throws SQLException {
+        client.execute("CREATE VIEW mean AS SELECT avg(amount) FROM sales; CREATE TABLE stored_mean AS TABLE mean");
+
+        client.execute("CREATE OR REPLACE VIEW mean AS TABLE stored_mean");
+
+        assertThat(client.queryValue("TABLE mean")).isEqualTo("-0.380000000000000000");
     }
 
     @Test
