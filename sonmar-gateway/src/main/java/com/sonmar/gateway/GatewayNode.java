@@ -133,9 +133,9 @@ public final class GatewayNode implements RoleService {
                 context.getSqlAddress(),
                 GatewaySession.createFactory(services),
                 new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes),
-                ClusterTls.load(settings)
-                        .map(tls -> new ClientSecurity(tls.getContext(), authenticator::findVerifier))
-                        .orElse(null));
+                new ClientSecurity(
+                        ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null),
+                        authenticator::findVerifier));
         services.sessions().attachServer(sqlServer, context.rpcServer());
         Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
                 .register(context.meterRegistry());

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -78,15 +79,14 @@ final class Connection implements Client {
 
     /** Returns the start-up message, or null if the connection was a CancelRequest or has been refused. */
     @Nullable
-    StartupMessage readStartup(@Nullable ClientSecurity security, Consumer<CancelKey> cancelHandler)
-            throws IOException {
+    StartupMessage readStartup(ClientSecurity security, Consumer<CancelKey> cancelHandler) throws IOException {
         socket.setSoTimeout(STARTUP_TIMEOUT_MILLIS);
         try {
             while (true) {
                 reader.readLength();
                 MessageBody body = reader.readBody(MAX_STARTUP_BYTES);
                 int code = body.readInt();
-                if (code == SSL_REQUEST_CODE && security != null && !(socket instanceof SSLSocket)) {
+                if (code == SSL_REQUEST_CODE && security.tlsContext() != null && !(socket instanceof SSLSocket)) {
                     writer.answerEncryptionRequest('S');
                     openStreams(security.tlsContext().getSocketFactory().createSocket(socket, null, true));
                 } else if (code == SSL_REQUEST_CODE || code == GSS_REQUEST_CODE) {
@@ -96,9 +96,7 @@ final class Connection implements Client {
                     return null;
                 } else {
                     StartupMessage startup = negotiateVersion(code >>> 16, code & 0xffff, body);
-                    if (security != null) {
-                        authenticateUser(startup.user(), security);
-                    }
+                    authenticateUser(startup.user(), security);
                     socket.setSoTimeout(0);
                     return startup;
                 }
@@ -230,14 +228,19 @@ final class Connection implements Client {
     }
 
     private void authenticateUser(String userName, ClientSecurity security) {
-        if (!(socket instanceof SSLSocket)) {
+        if (security.tlsContext() != null && !(socket instanceof SSLSocket)) {
             throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                     "the server requires TLS; connect with sslmode=verify-full");
         }
-        ScramVerifier verifier = security.verifierLookup().apply(userName);
+        if (!(security.verifierLookup().apply(userName).orElse(null) instanceof ScramVerifier verifier)) {
+            return;
+        }
         new ScramExchange(reader, writer).authenticateUser(userName, verifier);
         verifierCheck = () -> {
-            if (!security.verifierLookup().apply(userName).toText().equals(verifier.toText())) {
+            if (!security.verifierLookup()
+                    .apply(userName)
+                    .map(ScramVerifier::toText)
+                    .equals(Optional.of(verifier.toText()))) {
                 throw ScramVerifier.toAuthenticationError(userName);
             }
         };

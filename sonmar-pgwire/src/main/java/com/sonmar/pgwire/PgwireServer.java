@@ -18,7 +18,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +31,7 @@ public final class PgwireServer implements AutoCloseable {
     private final ServerSocket listener;
     private final SessionFactory sessionFactory;
     private final Limits limits;
-    private final @Nullable ClientSecurity security;
+    private final ClientSecurity security;
     private final Semaphore sessionPermits;
     private final SecureRandom random = new SecureRandom();
 
@@ -50,8 +49,7 @@ public final class PgwireServer implements AutoCloseable {
     /** What a CancelRequest must present. */
     public record CancelKey(int processId, int secret) {}
 
-    private PgwireServer(
-            ServerSocket listener, SessionFactory sessionFactory, Limits limits, @Nullable ClientSecurity security) {
+    private PgwireServer(ServerSocket listener, SessionFactory sessionFactory, Limits limits, ClientSecurity security) {
         this.security = security;
         this.listener = listener;
         this.sessionFactory = sessionFactory;
@@ -67,14 +65,11 @@ public final class PgwireServer implements AutoCloseable {
 
     /** Starts a server that uses no TLS and asks for no password. */
     public static PgwireServer start(InetSocketAddress address, SessionFactory sessionFactory, Limits limits) {
-        return start(address, sessionFactory, limits, null);
+        return start(address, sessionFactory, limits, ClientSecurity.NONE);
     }
 
     public static PgwireServer start(
-            InetSocketAddress address,
-            SessionFactory sessionFactory,
-            Limits limits,
-            @Nullable ClientSecurity security) {
+            InetSocketAddress address, SessionFactory sessionFactory, Limits limits, ClientSecurity security) {
         ServerSocket listener;
         try {
             listener = new ServerSocket(address.getPort(), ACCEPT_BACKLOG, address.getAddress());

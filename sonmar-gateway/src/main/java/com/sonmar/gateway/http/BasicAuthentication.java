@@ -18,7 +18,7 @@ record BasicAuthentication(Authenticator authenticator) {
     User authenticateRequest(Headers headers) {
         String header = headers.getFirst("Authorization");
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            if (authenticator.requiresPassword()) {
+            if (authenticator.hasAdminPassword()) {
                 throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                         "the request needs Basic authentication with an SQL user's name and password");
             }

@@ -18,13 +18,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Finds users and checks their passwords. A loopback cluster without TLS takes the user's name on trust. */
+/** Finds users and checks their passwords. On a loopback cluster without TLS, a user who has no password needs none. */
 public final class Authenticator {
     private static final int MAX_CACHED_PASSWORD_COUNT = 10_000;
 
     private final CatalogStore catalogStore;
     private final CutResolver cutResolver;
-    /** Null if no passwords are required. */
+    private final boolean isSecured;
+    /** Null if the built-in user has no password. */
     private final @Nullable String adminVerifier;
     /** Digests of the verifier and password pairs that matched, which spare each HTTP request 4,096 rounds of hashing. */
     private final Cache<HashCode, Boolean> matchedDigests =
@@ -33,38 +34,46 @@ public final class Authenticator {
     public Authenticator(CatalogStore catalogStore, CutResolver cutResolver, Settings settings) {
         this.catalogStore = catalogStore;
         this.cutResolver = cutResolver;
-        adminVerifier = SecuritySettings.isSecured(settings)
+        isSecured = SecuritySettings.isSecured(settings);
+        adminVerifier = isSecured
+                        || !settings.get(SecuritySettings.ADMIN_PASSWORD_FILE).isEmpty()
                 ? ScramVerifier.hashPassword(readAdminPassword(settings)).toText()
                 : null;
     }
 
-    public boolean requiresPassword() {
+    public boolean hasAdminPassword() {
         return adminVerifier != null;
     }
 
-    /** Returns the user's verifier, or a decoy, as of every account change acknowledged before the call. */
-    public ScramVerifier findVerifier(String name) {
-        return toVerifier(name, findLatestAccount(name).map(Account::verifier));
+    /** Returns the user's verifier or a decoy, as of every account change acknowledged before the call, or nothing if the user needs no password. */
+    public Optional<ScramVerifier> findVerifier(String name) {
+        Optional<String> verifier = findLatestAccount(name).map(Account::verifier);
+        return requiresPassword(verifier) ? Optional.of(toVerifier(name, verifier)) : Optional.empty();
     }
 
     /** Returns a user whose password is already checked or not required, or throws SQLSTATE 28000. */
     public User getUser(String name) {
-        return findLatestAccount(name)
-                .map(Authenticator::toUser)
+        return toUser(name, findLatestAccount(name));
+    }
+
+    private static User toUser(String name, Optional<Account> account) {
+        return account.map(found -> new User(found.id(), found.name()))
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                         "role \"%s\" does not exist; the built-in user is \"%s\"", name, User.ADMIN.name()));
     }
 
     /** Returns the user, or throws SQLSTATE 28P01. */
     public User authenticateUser(String name, String password) {
-        if (!requiresPassword()) {
-            return getUser(name);
-        }
         Optional<Account> account = findLatestAccount(name);
-        if (!matchesPassword(name, account.map(Account::verifier), password)) {
+        Optional<String> verifier = account.map(Account::verifier);
+        if (requiresPassword(verifier) && !matchesPassword(name, verifier, password)) {
             throw ScramVerifier.toAuthenticationError(name);
         }
-        return toUser(account.orElseThrow());
+        return toUser(name, account);
+    }
+
+    private boolean requiresPassword(Optional<String> verifier) {
+        return isSecured || verifier.isPresent();
     }
 
     private boolean matchesPassword(String name, Optional<String> verifier, String password) {
@@ -80,10 +89,6 @@ public final class Authenticator {
 
     private static ScramVerifier toVerifier(String name, Optional<String> text) {
         return text.map(ScramVerifier::parseText).orElseGet(() -> ScramVerifier.createDecoy(name));
-    }
-
-    private static User toUser(Account account) {
-        return new User(account.id(), account.name());
     }
 
     /** An account change ends with a barrier, so a fresh cut brings it into this gateway's catalog. */
@@ -103,7 +108,7 @@ public final class Authenticator {
                     file.isEmpty() ? "" : Files.readString(Path.of(file)).strip();
             if (password.isEmpty()) {
                 throw SqlState.CONFIG_FILE_ERROR.toException(
-                        "a gateway with TLS needs a password in the file that %s names", key);
+                        "the gateway needs a password in the file that %s names", key);
             }
             return password;
         } catch (IOException e) {

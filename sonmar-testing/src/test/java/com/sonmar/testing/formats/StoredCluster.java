@@ -68,8 +68,14 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
     }
 
     SqlClient openClient(String userName) throws SQLException {
-        return new SqlClient(DriverManager.getConnection(
-                processes.getNode(TestCluster.FIRST_GATEWAY).getJdbcUrl().replace("user=sonmar", "user=" + userName)));
+        return openClient(userName, "");
+    }
+
+    SqlClient openClient(String userName, String password) throws SQLException {
+        return new SqlClient(DriverManager.getConnection(processes
+                .getNode(TestCluster.FIRST_GATEWAY)
+                .getJdbcUrl()
+                .replace("user=sonmar", "user=" + userName + "&password=" + password)));
     }
 
     @Override

@@ -37,7 +37,7 @@ class StoredClusterTest {
 
         try (StoredCluster cluster = StoredCluster.start(directory, "1h");
                 SqlClient client = cluster.openClient("sonmar");
-                SqlClient analyst = cluster.openClient("analyst")) {
+                SqlClient analyst = cluster.openClient("analyst", "example")) {
             if (version == 2) {
                 // A retry must have the time zone of its first attempt.
                 client.execute("SET TimeZone = 'UTC'");

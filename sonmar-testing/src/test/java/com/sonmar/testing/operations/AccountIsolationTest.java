@@ -1,15 +1,18 @@
 package com.sonmar.testing.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -120,6 +123,29 @@ class AccountIsolationTest {
     }
 
     @Test
+    void checksAPasswordOnceItIsSet() throws Exception {
+        admin.execute("CREATE USER noor");
+        openClient("noor").close();
+        assertThat(sendQueryAs("noor:any")).isEqualTo(200);
+
+        admin.execute("ALTER USER noor PASSWORD 'right'");
+
+        assertThatThrownBy(() -> openClient("noor&password=wrong"))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("28P01"));
+        assertThatThrownBy(() -> openClient("noor")).hasMessageContaining("no password was provided");
+        assertThat(sendQueryAs("noor:wrong")).isEqualTo(401);
+        assertThat(sendQueryAs("noor:")).isEqualTo(401);
+        openClient("noor&password=right").close();
+        assertThat(sendQueryAs("noor:right")).isEqualTo(200);
+
+        admin.execute("ALTER USER noor PASSWORD NULL");
+
+        openClient("noor").close();
+    }
+
+    @Test
     void refusesAPasswordThatIsEmptyAfterNormalization() {
         admin.assertFails("22023", "CREATE USER eve PASSWORD '" + Character.toString(0xad) + "'");
     }
@@ -163,6 +189,13 @@ class AccountIsolationTest {
 
     private static int sendQuery(String sql) throws Exception {
         return cluster.sendPost(TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"" + sql + "\"}")
+                .statusCode();
+    }
+
+    private static int sendQueryAs(String credentials) throws Exception {
+        String header = "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
+        return cluster.sendPost(
+                        TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"SELECT 1\"}", "Authorization", header)
                 .statusCode();
     }
 
