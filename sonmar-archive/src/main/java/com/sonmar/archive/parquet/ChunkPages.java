@@ -30,7 +30,6 @@ import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a column chunk into pages, which are decompressed as Trino's decoders reach them. */
@@ -66,7 +65,7 @@ final class ChunkPages {
         ByteArrayInputStream input = new ByteArrayInputStream(bytes);
         while (input.available() > 0) {
             long pageOffset = chunk.offset() + bytes.length - input.available();
-            PageHeader header = Util.readPageHeader(input);
+            PageHeader header = EncodingCheck.readPageHeader(input);
             Slice body =
                     Slices.wrappedBuffer(bytes, bytes.length - input.available(), header.getCompressed_page_size());
             input.skipNBytes(body.length());
@@ -147,7 +146,9 @@ final class ChunkPages {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "the Parquet codec BROTLI is not supported; use zstd, snappy, gzip or lz4");
         }
-        if (codec == CompressionCodec.LZ4_RAW && size > 0) {
+        if (size > 0
+                && (codec == CompressionCodec.LZ4_RAW
+                        || (codec == CompressionCodec.LZ4 && !hasHadoopFrame(input, size)))) {
             byte[] output = new byte[size];
             int length = Lz4Decompressor.create()
                     .decompress(input.byteArray(), input.byteArrayOffset(), input.length(), output, 0, size);
@@ -158,5 +159,14 @@ final class ChunkPages {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * Writers disagree on the codec LZ4. Hadoop's frame starts with a big-endian length of at most {@code size}, and a bare block with a
+     * count of literals, which as such a length is negative or at least 256 MiB.
+     */
+    private static boolean hasHadoopFrame(Slice input, int size) {
+        return input.length() >= 2 * Integer.BYTES
+                && Integer.compareUnsigned(Integer.reverseBytes(input.getInt(0)), size) <= 0;
     }
 }

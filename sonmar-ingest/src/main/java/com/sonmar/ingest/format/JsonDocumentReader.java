@@ -85,7 +85,7 @@ public final class JsonDocumentReader {
                     SqlState.INVALID_TEXT_REPRESENTATION.toException(
                             "invalid JSON: %s",
                             e instanceof JsonProcessingException invalid
-                                    ? invalid.getOriginalMessage()
+                                    ? JsonLinesReader.describeSyntaxError(invalid)
                                     : e.getMessage()));
         } catch (SonmarException e) {
             documents.rejectDocument(index, e);

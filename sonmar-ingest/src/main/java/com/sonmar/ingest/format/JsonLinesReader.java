@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -17,16 +18,23 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one JSON object for each row. Numbers are parsed from their text, never through a double. */
+/** Reads one JSON object for each row, alone or in arrays. Numbers are parsed from their text, never through a double. */
 final class JsonLinesReader implements RowReader {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            // Lets the error for NaN name its column.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(InputRows.MAX_ROW_BYTES)
                     .build())
             .build();
+
+    /** The parts of the parser's messages that name its options. */
+    private static final Pattern OPTION_HINT =
+            Pattern.compile("[:,] enable `.*| \\(not recognized as one since .*|Source: REDACTED \\([^)]*\\); ");
 
     private JsonParser parser;
     private final boolean ignoresUnknownFields;
@@ -57,7 +65,7 @@ final class JsonLinesReader implements RowReader {
         } catch (JsonProcessingException e) {
             throw assembler.toRowError(
                     SqlState.INVALID_TEXT_REPRESENTATION,
-                    "invalid JSON: " + e.getOriginalMessage() + " (line "
+                    "invalid JSON: " + describeSyntaxError(e) + " (line "
                             + parser.currentLocation().getLineNr() + ")");
         } catch (CharConversionException e) {
             throw assembler.toRowError(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid JSON: " + e.getMessage());
@@ -69,23 +77,36 @@ final class JsonLinesReader implements RowReader {
         parser.close();
     }
 
+    static String describeSyntaxError(JsonProcessingException error) {
+        return OPTION_HINT.matcher(error.getOriginalMessage()).replaceAll("");
+    }
+
     /** Reads the only object of {@code document} as a row. */
     void readDocument(JsonParser document) throws IOException {
         parser = document;
-        if (!readRow() || parser.nextToken() != null) {
+        if (!readObject(parser.nextToken()) || parser.nextToken() != null) {
             throw assembler.toRowError(SqlState.INVALID_TEXT_REPRESENTATION, "expected exactly one JSON object");
         }
     }
 
     private boolean readRow() throws IOException {
-        JsonToken first = parser.nextToken();
+        JsonToken token = parser.nextToken();
+        while (token == JsonToken.END_ARRAY
+                || (token == JsonToken.START_ARRAY
+                        && parser.getParsingContext().getParent().inRoot())) {
+            token = parser.nextToken();
+        }
+        return readObject(token);
+    }
+
+    private boolean readObject(@Nullable JsonToken first) throws IOException {
         if (first == null) {
             return false;
         }
         if (first != JsonToken.START_OBJECT) {
             throw assembler.toRowError(
                     SqlState.INVALID_TEXT_REPRESENTATION,
-                    "expected one JSON object per line, but found " + RowAssembler.quote(parser.getText()));
+                    "expected a JSON object for each row, but found " + RowAssembler.quote(parser.getText()));
         }
         int index = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -118,6 +139,7 @@ final class JsonLinesReader implements RowReader {
 
     private void readValue(int field, JsonToken token) throws IOException {
         DataType type = field == RowAssembler.OPERATION_FIELD ? DataType.TEXT : assembler.getType(field);
+        checkFinite(field, token);
         if (token == JsonToken.VALUE_NULL) {
             assembler.appendNull(field);
         } else if (type.kind() == TypeKind.JSONB) {
@@ -138,12 +160,22 @@ final class JsonLinesReader implements RowReader {
         }
     }
 
-    /** Strings are accepted for the numbers that JSON writers cannot represent: 64-bit integers, decimals and NaN. */
+    /** A bare NaN may mean a missing value, as it does from pandas, or the floating-point value. */
+    private void checkFinite(int field, JsonToken token) throws IOException {
+        if (token == JsonToken.VALUE_NUMBER_FLOAT && parser.isNaN()) {
+            throw assembler.toValueError(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    field,
+                    parser.getText(),
+                    "JSON has no such number; write null for a missing value, or a string in quotes for a floating-point column");
+        }
+    }
+
     private static boolean isAccepted(TypeKind kind, JsonToken token) {
         return switch (kind) {
             case BOOLEAN -> token.isBoolean();
-            case SMALLINT, INTEGER -> token.isNumeric();
-            case BIGINT, NUMERIC, REAL, DOUBLE -> token.isNumeric() || token == JsonToken.VALUE_STRING;
+            case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
+                token.isNumeric() || token == JsonToken.VALUE_STRING;
             default -> token == JsonToken.VALUE_STRING;
         };
     }
@@ -198,6 +230,7 @@ final class JsonLinesReader implements RowReader {
         try (JsonGenerator generator = JSON.createGenerator(document)) {
             do {
                 if (parser.currentToken().isNumeric()) {
+                    checkFinite(field, parser.currentToken());
                     generator.writeNumber(parser.getText());
                 } else {
                     generator.copyCurrentEvent(parser);

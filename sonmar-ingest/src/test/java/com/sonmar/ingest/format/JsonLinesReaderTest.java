@@ -8,7 +8,10 @@ import com.sonmar.common.error.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesReaderTest {
     private static final InputFormat JSON = new InputFormat.JsonLines();
@@ -25,6 +28,20 @@ class JsonLinesReaderTest {
                         "id=7 amount=9007199254740993.01 at=2024-05-01 08:00:00.000001+00",
                         "name=é\n amount=0.10 details={\"a\": \"x\", \"b\": [1.10, null]}",
                         "delete id=1 details=5");
+    }
+
+    @Test
+    void readsAnArrayOfRowsAndQuotedIntegers() throws IOException {
+        assertThat(readRows(JSON, "[\n  {\"id\": \"1\"},\n  {\"id\": 2, \"details\": [[]]}\n]\n[]\n{\"id\": \"-3\"}"))
+                .containsExactly("id=1", "id=2 details=[[]]", "id=-3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[{\"id\": 1}", "{\"id\": +1}", "{\"id\": 1} // note", "[{\"id\": 1}}"})
+    void namesNoParserOptionInASyntaxError(String text) {
+        assertRefused(JSON, text, SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("invalid JSON")
+                .hasMessageNotContaining("Feature");
     }
 
     @Test
@@ -53,8 +70,16 @@ class JsonLinesReaderTest {
         assertRefused(JSON, "{\"_op\": \"remove\"}", SqlState.INVALID_PARAMETER_VALUE)
                 .hasMessageContaining("remove");
         assertRefused(JSON, "{\"name\": \"\\ud800\"}", SqlState.CHARACTER_NOT_IN_REPERTOIRE);
-        assertRefused(JSON, "[{\"id\": 1}]", SqlState.INVALID_TEXT_REPRESENTATION)
-                .hasMessageContaining("one JSON object per line");
+        assertRefused(JSON, "[{}, [{\"id\": 1}]]", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContainingAll("row 2", "a JSON object for each row");
+        assertRefused(JSON, "{\"id\": \"1.5\"}", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("1.5");
+        for (String column : List.of("id", "name", "details")) {
+            assertRefused(JSON, "{\"" + column + "\": NaN}", SqlState.INVALID_TEXT_REPRESENTATION)
+                    .hasMessageContainingAll("row 1", column, "NaN", "write null");
+        }
+        assertRefused(JSON, "{\"details\": [-Infinity]}", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("write null");
         assertRefused(JSON, "{\"id\": 1}\n{\"id\": 2", SqlState.INVALID_TEXT_REPRESENTATION)
                 .hasMessageContaining("row 2");
         assertRefused(JSON, "{\"details\": " + "[".repeat(100_000), SqlState.PROGRAM_LIMIT_EXCEEDED);

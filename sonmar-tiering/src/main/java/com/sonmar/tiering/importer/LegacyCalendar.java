@@ -44,7 +44,9 @@ final class LegacyCalendar {
             case DATE -> hasLegacyDateTime || "false".equals(properties.get(HIVE_PROLEPTIC_KEY));
             case TIMESTAMP ->
                 hasLegacyDateTime
-                        && (logicalType == null || logicalType.getTIMESTAMP().isIsAdjustedToUTC());
+                        && (logicalType == null
+                                || !logicalType.isSetTIMESTAMP()
+                                || logicalType.getTIMESTAMP().isIsAdjustedToUTC());
             case INT96_TIMESTAMP -> isSparkLegacy(properties, SPARK_INT96_KEY, "3.1.0");
             default -> false;
         };

@@ -43,6 +43,9 @@ record SourceType(Kind kind, int scale) {
         DATE,
         TIMESTAMP,
         INT96_TIMESTAMP,
+        /** No column can have this type. */
+        TIME,
+        /** Any other known meaning of bytes, such as an interval or a geometry. */
         UNSUPPORTED
     }
 
@@ -50,40 +53,20 @@ record SourceType(Kind kind, int scale) {
         this(kind, 0);
     }
 
+    /** As the format requires, an annotation is ignored if it is unknown or does not apply to the physical type. */
     static SourceType fromSchema(SchemaElement column) {
-        SourceType type = fromAnnotation(column);
-        Type physicalType = requireNonNull(column.getType());
-        boolean isInteger = physicalType == Type.INT32 || physicalType == Type.INT64;
-        boolean isBinary = physicalType == Type.BYTE_ARRAY || physicalType == Type.FIXED_LEN_BYTE_ARRAY;
-        boolean fitsPhysicalType = switch (type.kind) {
-            case UNSIGNED_INT32, UNSIGNED_INT64, DATE, TIMESTAMP -> isInteger;
-            case DECIMAL -> isInteger || isBinary;
-            case STRING -> isBinary;
-            case UUID -> isBinary && column.getType_length() == UUID_BYTES;
-            default -> true;
-        };
-        return fitsPhysicalType ? type : new SourceType(Kind.UNSUPPORTED);
-    }
-
-    private static SourceType fromAnnotation(SchemaElement column) {
-        LogicalType logicalType = column.getLogicalType();
-        ConvertedType convertedType = column.getConverted_type();
         Type physicalType = requireNonNull(column.getType());
         Kind unsignedKind = physicalType == Type.INT32 ? Kind.UNSIGNED_INT32 : Kind.UNSIGNED_INT64;
-        if (logicalType != null) {
-            return fromLogicalType(logicalType, unsignedKind);
+        if (column.getLogicalType() instanceof LogicalType logicalType
+                && logicalType.isSet()
+                && fromLogicalType(logicalType, unsignedKind) instanceof SourceType type
+                && type.appliesTo(column)) {
+            return type;
         }
-        if (convertedType != null) {
-            return switch (convertedType) {
-                case UTF8, ENUM, JSON -> new SourceType(Kind.STRING);
-                case DECIMAL -> new SourceType(Kind.DECIMAL, column.getScale());
-                case INT_8, INT_16, INT_32, INT_64 -> new SourceType(Kind.DECIMAL);
-                case UINT_8, UINT_16, UINT_32, UINT_64 -> new SourceType(unsignedKind);
-                case DATE -> new SourceType(Kind.DATE);
-                case TIMESTAMP_MILLIS -> new SourceType(Kind.TIMESTAMP, MILLIS_SCALE);
-                case TIMESTAMP_MICROS -> new SourceType(Kind.TIMESTAMP, MICROS_SCALE);
-                default -> new SourceType(Kind.UNSUPPORTED);
-            };
+        if (column.getConverted_type() instanceof ConvertedType convertedType
+                && fromConvertedType(convertedType, column.getScale(), unsignedKind) instanceof SourceType type
+                && type.appliesTo(column)) {
+            return type;
         }
         return new SourceType(
                 switch (physicalType) {
@@ -97,12 +80,39 @@ record SourceType(Kind kind, int scale) {
                 });
     }
 
+    private boolean appliesTo(SchemaElement column) {
+        boolean isInteger = column.getType() == Type.INT32 || column.getType() == Type.INT64;
+        boolean isBinary = column.getType() == Type.BYTE_ARRAY || column.getType() == Type.FIXED_LEN_BYTE_ARRAY;
+        return switch (kind) {
+            case UNSIGNED_INT32, UNSIGNED_INT64, DATE, TIME, TIMESTAMP -> isInteger;
+            case DECIMAL -> isInteger || isBinary;
+            case STRING, UNSUPPORTED -> isBinary;
+            case UUID -> isBinary && column.getType_length() == UUID_BYTES;
+            default -> true;
+        };
+    }
+
+    private static SourceType fromConvertedType(ConvertedType type, int scale, Kind unsignedKind) {
+        return switch (type) {
+            case UTF8, ENUM, JSON -> new SourceType(Kind.STRING);
+            case DECIMAL -> new SourceType(Kind.DECIMAL, scale);
+            case INT_8, INT_16, INT_32, INT_64 -> new SourceType(Kind.DECIMAL);
+            case UINT_8, UINT_16, UINT_32, UINT_64 -> new SourceType(unsignedKind);
+            case DATE -> new SourceType(Kind.DATE);
+            case TIME_MILLIS, TIME_MICROS -> new SourceType(Kind.TIME);
+            case TIMESTAMP_MILLIS -> new SourceType(Kind.TIMESTAMP, MILLIS_SCALE);
+            case TIMESTAMP_MICROS -> new SourceType(Kind.TIMESTAMP, MICROS_SCALE);
+            default -> new SourceType(Kind.UNSUPPORTED);
+        };
+    }
+
     private static SourceType fromLogicalType(LogicalType type, Kind unsignedKind) {
         return switch (type.getSetField()) {
             case STRING, ENUM, JSON -> new SourceType(Kind.STRING);
             case DECIMAL -> new SourceType(Kind.DECIMAL, type.getDECIMAL().getScale());
             case INTEGER -> new SourceType(type.getINTEGER().isIsSigned() ? Kind.DECIMAL : unsignedKind);
             case DATE -> new SourceType(Kind.DATE);
+            case TIME -> new SourceType(Kind.TIME);
             case TIMESTAMP -> {
                 TimeUnit unit = requireNonNull(type.getTIMESTAMP().getUnit());
                 yield new SourceType(
@@ -111,7 +121,7 @@ record SourceType(Kind kind, int scale) {
             }
             case UUID -> new SourceType(Kind.UUID);
             case UNKNOWN -> new SourceType(Kind.NULL);
-            case null, default -> new SourceType(Kind.UNSUPPORTED);
+            default -> new SourceType(Kind.UNSUPPORTED);
         };
     }
 
