@@ -58,6 +58,8 @@ Each file here records one design decision: the problem, the options with their 
 - [scalar-functions](scalar-functions.md): PostgreSQL's exact results from loops over primitive arrays.
 - [regular-expressions](regular-expressions.md): PostgreSQL's match groups without backtracking.
 - [correlated-subqueries](correlated-subqueries.md): Rewriting subqueries as joins with the same NULLs and errors.
+- [volatile-calls](volatile-calls.md): `random()` as a hash of columns that identify its row.
+- [stored-quotients](stored-quotients.md): The decimal type of an average in `CREATE TABLE AS`.
 - [join-order](join-order.md): Ordering joins without histograms.
 - [hash-exchange](hash-exchange.md): Spreading large joins and aggregations over workers.
 - [many-groups](many-groups.md): Hash tables for millions of groups.

@@ -5,5 +5,5 @@
 - **Cause:** The binder dropped `COLLATE`, so both were one expression.
 - **Fix:** An outer column with a collation other than `default` is bound to a `COALESCE` of one operand, which differs from the column.
 - **Cost:** None.
-- **Open:** The parser drops the `COLLATE` of any other expression, as in `ROLLUP ((c || 'x') COLLATE "C")`. That needs a new syntax node, and was not tried.
-- **Tests:** The `ROLLUP (c COLLATE ...)` statements of `subqueries.sql`; `OpenSubqueryBugTest` for the open case.
+- **Later:** The parser dropped the `COLLATE` of any other expression. It is now a syntax node and, with several grouping sets, a placeholder in place of the `COALESCE`.
+- **Tests:** The `ROLLUP (c COLLATE ...)` statements of `subqueries.sql`.
