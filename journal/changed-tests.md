@@ -129,3 +129,11 @@ A model that wrote none of these changes read their removed and changed test lin
 | `ConcurrentMessageTest` | The reload in a block lost its expected-failure mark, and must give `40001` and keep both rows. | Stricter |
 | `DestructiveRetryTest`, `FirstBackupRestoreTest`, `MessageRollbackTest`, `RenameCommitTest` | Five tests lost their marks, with unchanged bodies. | Stricter |
 | `PartitionHistoryTest`, `RebuiltTableRestoreTest` | They follow a new signature or move a method. | As strict |
+
+## Debezium fails closed
+
+| Test | Change |
+| --- | --- |
+| `DebeziumFidelityTest`, and three expected failures of `DebeziumEventsTest` | Deleted with the heuristics. `UpstreamCheckTest` and `DebeziumCheckTest` require that each of those tables and settings is refused. |
+| `DebeziumSnapshotTest` | A repeated snapshot must give the right rows, or stop, where it had to be reported. |
+| `DebeziumOrderTest`, `DebeziumSourceTest`, `KafkaMemoryTest`, `EventOrderTest` | Keys that move have positions, and deletes their events, as Debezium sends them. Cases that only timestamps ordered must now stop the source. |

@@ -50,5 +50,5 @@ For an unchanged large `float8[]`, `numeric[]`, `smallint[]`, `timestamptz[]` or
 
 ## Since then
 
-Timestamps no longer decide the order, and the gaps above are closed or reported. See [positions](bugs/debezium-order-across-partition-move.md),
+Timestamps [no longer decide](debezium-fail-closed.md) the order, and the gaps above are closed or reported. See [positions](bugs/debezium-order-across-partition-move.md),
 [transaction markers](bugs/debezium-marker-stops-source.md), [former partitions](bugs/debezium-record-outlives-tombstone.md) and [NULLs](bugs/debezium-null-replaces-value.md).

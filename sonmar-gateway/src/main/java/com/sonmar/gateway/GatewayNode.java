@@ -30,9 +30,10 @@ import com.sonmar.gateway.system.KafkaMonitoring;
 import com.sonmar.gateway.system.StorageTables;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
-import com.sonmar.kafka.ClientSecrets;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.kafka.SourceRunner;
+import com.sonmar.kafka.TaskServices;
+import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.log.restore.LoggedRegisterStore;
 import com.sonmar.logoffload.OffloadStore;
@@ -88,8 +89,14 @@ public final class GatewayNode implements RoleService {
         ClientSecrets secrets = new ClientSecrets(settings);
         RegisterStore registers = new LoggedRegisterStore(
                 metadata.getRegisterStore(), log, metadata.getClusterInfo().logId());
-        sourceRunner = new SourceRunner(
-                metadata, registers, context.self().name(), coordinator.getCutResolver(), writeService, secrets);
+        TaskServices sourceServices = new TaskServices(
+                metadata.getCatalogStore(),
+                registers,
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                writeService,
+                secrets);
+        sourceRunner = new SourceRunner(metadata, context.self().name(), sourceServices);
         KafkaMonitoring.registerSources(sourceRunner, systemTables, context.meterRegistry());
         PostgresCatalog postgresCatalog = new PostgresCatalog(systemTables, archive);
         postgresCatalog.registerTables();
@@ -118,8 +125,7 @@ public final class GatewayNode implements RoleService {
                 postgresCatalog,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
-                new SourceCatalog(
-                        metadata.getCatalogStore(), registers, coordinator.getCutResolver(), writeService, secrets),
+                new SourceCatalog(sourceServices),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS)),

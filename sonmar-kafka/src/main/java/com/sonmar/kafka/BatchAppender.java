@@ -6,6 +6,8 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.kafka.client.BoundedConsumer;
+import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.log.IdempotentPart;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +43,10 @@ record BatchAppender(TaskId task, TaskServices services) {
     void appendBatch(long sequence, DecodedBatch batch) {
         appendErrors(sequence, batch.layout(), batch.errorRows());
         appendRows(batch.layout().table(), batch.rows(), IdempotentPart.ofStream(task.getName(), sequence), Set.of());
+    }
+
+    void appendDeletes(long sequence, TableDefinition table, InputRows deletes) {
+        appendRows(table, List.of(deletes), IdempotentPart.ofStream(task.getName(), sequence), Set.of());
     }
 
     /** Reads the pending batch of {@code register}, if any, from Kafka again, and appends it. */
@@ -136,7 +142,7 @@ record BatchAppender(TaskId task, TaskServices services) {
         BatchLayout layout =
                 BatchLayout.create(services.readFreshCatalog(), task.source()).withBucketKeyOf(table);
         DecodedBatch current = batch.decodeAgain(records, layout, options);
-        if (current.rejectedCount() > 0
+        if (current.getRejectedCount() > 0
                 && !completeShards.isEmpty()
                 && !table.bucketKey().isEmpty()) {
             // A record that is loaded must not be rejected too.

@@ -3,6 +3,7 @@ package com.sonmar.kafka;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.metadata.Catalog;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,23 +10,32 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.RecordDecoder;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.ingest.format.JsonDocumentReader;
+import com.sonmar.kafka.client.RecordTruncator;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.debezium.decode.DebeziumEvents;
+import com.sonmar.kafka.debezium.decode.RowChange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A batch's rows for the source's table and for its error table. */
+/**
+ * A batch's rows for the source's table and for its error table.
+ *
+ * @param rejections the reason for each record that is in {@code errorRows}
+ */
 record DecodedBatch(
-        BatchLayout layout, List<InputRows> rows, List<InputRows> errorRows, int rejectedCount, ColumnHistory columns) {
+        BatchLayout layout,
+        List<InputRows> rows,
+        List<InputRows> errorRows,
+        Map<ConsumerRecord<byte[], byte[]>, String> rejections) {
     private static final JsonFactory JSON = new JsonFactory();
-    /** A Debezium source has one task, so it decodes a batch in parallel slices. */
-    private static final int SLICE_COUNT = 4;
-
-    private static final int MIN_SLICE_RECORD_COUNT = 256;
-
     /** Leaves room in a log entry. A batch exceeds it only with a very large last record, or with values that expand. */
     private static final long MAX_DECODED_BYTES = 2L * BatchAppender.MAX_BATCH_BYTES + (2 << 20);
 
@@ -47,14 +56,14 @@ record DecodedBatch(
     /** Decodes the valid ones of this batch's {@code records} for {@code newLayout}, a result of {@link BatchLayout#withBucketKeyOf}. */
     DecodedBatch decodeAgain(
             List<ConsumerRecord<byte[], byte[]>> records, BatchLayout newLayout, SourceOptions options) {
-        var validRecords = selectValidRecords(records, options);
+        var validRecords = selectValidRecords(records);
         DecodedBatch current = decodeRecords(validRecords, newLayout, options);
         // A replaced primary key column is NULL, so no such row is valid.
         if (layout.table().isKeyed() || current.rows.isEmpty() || !hasReplacedBucketKey(newLayout)) {
             return current;
         }
         // A replaced column of the bucket key keeps its values, which select the shards.
-        Batch earlierRows = decodeRecords(current.selectValidRecords(validRecords, options), layout, options)
+        Batch earlierRows = decodeRecords(current.selectValidRecords(validRecords), layout, options)
                 .concatenateRows();
         List<Vector> vectors = new ArrayList<>(current.concatenateRows().columns());
         List<Integer> bucketKey = layout.table().bucketKey();
@@ -65,15 +74,16 @@ record DecodedBatch(
                 newLayout,
                 List.of(new InputRows(new Batch(vectors, earlierRows.rowCount()), null)),
                 current.errorRows,
-                current.rejectedCount,
-                current.columns);
+                current.rejections);
     }
 
-    private List<ConsumerRecord<byte[], byte[]>> selectValidRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, SourceOptions options) {
+    int getRejectedCount() {
+        return rejections.size();
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> selectValidRecords(List<ConsumerRecord<byte[], byte[]>> records) {
         return records.stream()
-                .filter(record ->
-                        rejectedCount == 0 || decodeRecords(List.of(record), layout, options).rejectedCount == 0)
+                .filter(record -> !rejections.containsKey(record))
                 .toList();
     }
 
@@ -87,10 +97,6 @@ record DecodedBatch(
         return Batch.concatenate(layout.table().getColumnTypes(), Lists.transform(rows, InputRows::rows));
     }
 
-    static List<List<ConsumerRecord<byte[], byte[]>>> splitRecords(List<ConsumerRecord<byte[], byte[]>> records) {
-        return Lists.partition(records, Math.max(MIN_SLICE_RECORD_COUNT, Math.ceilDiv(records.size(), SLICE_COUNT)));
-    }
-
     private static DecodedBatch decodeSlices(
             List<ConsumerRecord<byte[], byte[]>> records,
             BatchLayout layout,
@@ -99,15 +105,16 @@ record DecodedBatch(
         if (!options.isDebezium()) {
             return decodeSlice(records, layout, null, acceptsBytes);
         }
-        List<DecodedBatch> slices = splitRecords(records).parallelStream()
+        List<DecodedBatch> slices = RowChange.splitRecords(records).parallelStream()
                 .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), acceptsBytes))
                 .toList();
         return new DecodedBatch(
                 layout,
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
                 slices.stream().flatMap(slice -> slice.errorRows.stream()).toList(),
-                slices.stream().mapToInt(DecodedBatch::rejectedCount).sum(),
-                slices.stream().map(DecodedBatch::columns).reduce(ColumnHistory.EMPTY, ColumnHistory::appendHistory));
+                slices.stream()
+                        .flatMap(slice -> slice.rejections.entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     private static DecodedBatch decodeSlice(
@@ -116,6 +123,7 @@ record DecodedBatch(
             @Nullable DebeziumEvents events,
             LongPredicate acceptsBytes) {
         ErrorTable errors = new ErrorTable();
+        Map<ConsumerRecord<byte[], byte[]>, String> rejections = new HashMap<>();
         JsonDocumentReader.Documents documents = new JsonDocumentReader.Documents() {
             @Override
             public int getCount() {
@@ -139,16 +147,11 @@ record DecodedBatch(
             @Override
             public void rejectDocument(int index, SonmarException reason) {
                 errors.addRecord(records.get(index), reason);
+                rejections.put(records.get(index), ErrorTable.formatReason(reason));
             }
         };
         List<InputRows> rows =
                 new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows(acceptsBytes);
-        int rejectedCount = errors.getRowCount();
-        return new DecodedBatch(
-                layout,
-                rows,
-                errors.buildRows(),
-                rejectedCount,
-                events == null ? ColumnHistory.EMPTY : events.getColumnHistory());
+        return new DecodedBatch(layout, rows, errors.buildRows(), rejections);
     }
 }

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.kafka.client.RecordTruncator;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -28,8 +29,7 @@ final class ErrorTable {
             new Column(7, "value", DataType.BYTEA, true));
 
     private static final int TIME_COLUMN = 2;
-    static final int MAX_KEY_BYTES = 1 << 20;
-    static final int MAX_VALUE_BYTES = 6 << 20;
+
     private static final int MAX_REASON_LENGTH = 1000;
     /** The row number within a batch, which means nothing to a user. */
     private static final Pattern ROW_PREFIX = Pattern.compile("^row \\d+[,:] ");
@@ -41,10 +41,14 @@ final class ErrorTable {
         return new TableDefinition(id, name, COLUMNS, List.of(), 16, List.of(), TIME_COLUMN);
     }
 
+    static String formatReason(SonmarException error) {
+        return Ascii.truncate(ROW_PREFIX.matcher(error.getMessage()).replaceFirst(""), MAX_REASON_LENGTH, "...");
+    }
+
     void addRecord(ConsumerRecord<byte[], byte[]> record, SonmarException error) {
-        String reason =
-                Ascii.truncate(ROW_PREFIX.matcher(error.getMessage()).replaceFirst(""), MAX_REASON_LENGTH, "...");
-        if (record.serializedKeySize() > MAX_KEY_BYTES || record.serializedValueSize() > MAX_VALUE_BYTES) {
+        String reason = formatReason(error);
+        if (record.serializedKeySize() > RecordTruncator.MAX_KEY_BYTES
+                || record.serializedValueSize() > RecordTruncator.MAX_VALUE_BYTES) {
             reason += " (the stored copy is truncated)";
         }
         builders.get(0).appendLong(record.partition());
@@ -52,16 +56,12 @@ final class ErrorTable {
         builders.get(TIME_COLUMN).appendLong(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         builders.get(3).appendObject(ByteString.ofUtf8(error.getState().getCode()));
         builders.get(4).appendObject(ByteString.ofUtf8(reason.replace("\0", "\\0")));
-        appendPrefix(builders.get(5), record.key(), MAX_KEY_BYTES);
-        appendPrefix(builders.get(6), record.value(), MAX_VALUE_BYTES);
-    }
-
-    int getRowCount() {
-        return builders.getFirst().size();
+        appendPrefix(builders.get(5), record.key(), RecordTruncator.MAX_KEY_BYTES);
+        appendPrefix(builders.get(6), record.value(), RecordTruncator.MAX_VALUE_BYTES);
     }
 
     List<InputRows> buildRows() {
-        int rowCount = getRowCount();
+        int rowCount = builders.getFirst().size();
         return rowCount == 0
                 ? List.of()
                 : List.of(new InputRows(

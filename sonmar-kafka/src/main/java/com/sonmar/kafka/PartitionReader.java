@@ -6,6 +6,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.kafka.client.BoundedConsumer;
+import com.sonmar.kafka.client.ClientFactory;
+import com.sonmar.kafka.client.PartitionEnds;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.client.SourceStoppedException;
+import com.sonmar.kafka.client.TopicInspector;
+import com.sonmar.kafka.debezium.order.PartitionMerger;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -152,9 +159,15 @@ final class PartitionReader implements AutoCloseable {
         return records;
     }
 
-    /** Moves the last records of a batch to the next one. */
-    void returnRecords(List<ConsumerRecord<byte[], byte[]>> records) {
-        records.reversed().forEach(unbatchedRecords::addFirst);
+    /** Keeps the first {@code count} of a batch's {@code records}, and moves the others to the next batch. */
+    void truncateBatch(List<ConsumerRecord<byte[], byte[]>> records, int count) {
+        var others = records.subList(count, records.size());
+        others.reversed().forEach(unbatchedRecords::addFirst);
+        others.clear();
+    }
+
+    int getPartitionCount() {
+        return fetchPositions.size();
     }
 
     /** Returns where the next batch starts, which is past any trailing transaction markers and aborted records. */

@@ -2,11 +2,13 @@ package com.sonmar.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.RegisterStore;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,16 @@ public final class ProgressRegister {
     private final String name;
     private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
     private @Nullable BatchLayout storedLayout;
+
+    /** The faults of a Debezium source after which format version 2 continued. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Version2Faults(
+            @Nullable String duplicateKeyError, @Nullable Map<String, Object> snapshotCheck) {
+        Optional<String> findFault() {
+            return Optional.ofNullable(duplicateKeyError)
+                    .or(() -> Optional.ofNullable(snapshotCheck).map(check -> (String) check.get("error")));
+        }
+    }
 
     ProgressRegister(RegisterStore registers, TaskId task) {
         this.registers = registers;
@@ -37,6 +49,14 @@ public final class ProgressRegister {
         stored = null;
         storedLayout = null;
         stored = registers.readRegister(name, TaskProgress.class).orElse(null);
+        if (stored instanceof RegisterStore.Versioned<TaskProgress>(int version, TaskProgress progress)
+                && progress.formatVersion() == 2) {
+            registers
+                    .readRegister(name, Version2Faults.class)
+                    .flatMap(faults -> faults.value().findFault())
+                    .ifPresent(
+                            fault -> stored = new RegisterStore.Versioned<>(version, progress.withStopReason(fault)));
+        }
         return findProgress();
     }
 

@@ -7,15 +7,16 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
-import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
-import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.client.ClientFactory;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.client.TopicInspector;
+import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.metadata.CatalogStore;
-import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Creates, alters and drops sources. Each method returns the new catalog, which the caller publishes. */
-public record SourceCatalog(
-        CatalogStore store, RegisterStore registers, CutResolver cuts, LogWriteService writer, ClientSecrets secrets) {
+public record SourceCatalog(TaskServices services) {
     /** SQL truncates a longer identifier. */
     private static final int MAX_TABLE_NAME_BYTES = 63;
 
@@ -40,8 +40,9 @@ public record SourceCatalog(
     public Catalog createSource(String name, String tableName, Map<String, String> givenOptions) {
         SourceOptions.checkStorable(givenOptions);
         SourceOptions options = new SourceOptions(givenOptions);
-        checkCreation(store.readLatest(), name, tableName, options);
-        SourceStart start = ClientFactory.callWithClients(options, secrets, SourceStart::readStart);
+        checkCreation(services.catalogs().readLatest(), name, tableName, options);
+        checkUpstream(options, services.catalogs().readLatest().getTable(tableName));
+        SourceStart start = ClientFactory.callWithClients(options, services.secrets(), SourceStart::readStart);
         TopicInspector.Topic topic = start.topic();
         int taskCount = Math.min(options.getTaskCount(), topic.partitionCount());
         Map<String, String> storedOptions = new HashMap<>(givenOptions);
@@ -49,14 +50,15 @@ public record SourceCatalog(
         storedOptions.remove("start");
         String streamName = "kafka-" + UUID.randomUUID();
         IntStream.range(0, taskCount)
-                .forEach(index -> registers.createRegister(
-                        TaskId.formatName(streamName, index),
-                        TaskProgress.startAt(
-                                        Maps.filterKeys(start.positions(), partition -> partition % taskCount == index))
-                                .withUnreadSince(start.unreadSinceMillis())));
+                .forEach(index -> services.registers()
+                        .createRegister(
+                                TaskId.formatName(streamName, index),
+                                TaskProgress.startAt(Maps.filterKeys(
+                                                start.positions(), partition -> partition % taskCount == index))
+                                        .withUnreadSince(start.unreadSinceMillis())));
         // The cut's pin keeps the log from being trimmed past the error table's start positions.
-        try (PinnedCut cut = cuts.resolveFreshCut()) {
-            return store.editCatalog(latest -> {
+        try (PinnedCut cut = services.cuts().resolveFreshCut()) {
+            return services.catalogs().editCatalog(latest -> {
                 checkCreation(latest, name, tableName, options);
                 TableEntry errorTable = latest.findTable(getErrorTableName(name))
                         .orElseGet(() -> new TableEntry(
@@ -87,6 +89,11 @@ public record SourceCatalog(
             }
         }
         SourceOptions.checkStorable(changes);
+        if (!Collections.disjoint(changes.keySet(), SourceOptions.CHECK_NAMES)) {
+            Catalog latest = services.catalogs().readLatest();
+            KafkaSource source = getSource(latest, name);
+            checkUpstream(mergeOptions(source, changes), latest.getTable(source.tableId()));
+        }
         Catalog changed = storeOptions(name, changes);
         KafkaSource source = getSource(changed, name);
         if (changes.containsKey("paused") && new SourceOptions(source.options()).isPaused()) {
@@ -104,16 +111,17 @@ public record SourceCatalog(
      * completed is reported to {@code warn}, because a source whose records are lost must be removable. Leaves the error table.
      */
     public Catalog dropSource(String name, boolean ifExists, Consumer<String> warn) {
-        Catalog latest = store.readLatest();
+        Catalog latest = services.catalogs().readLatest();
         if (ifExists && findSource(latest, name).isEmpty()) {
             return latest;
         }
         KafkaSource source = getSource(storeOptions(name, Map.of("paused", "true")), name);
         stopTasks(source)
                 .forEach(failure -> warn.accept("the table may lack records of the source's last batch: " + failure));
-        Catalog changed = store.editCatalog(_ -> List.of(CatalogEdit.forRemoval(source.id())));
+        Catalog changed = services.catalogs().editCatalog(_ -> List.of(CatalogEdit.forRemoval(source.id())));
         try {
-            TaskId.listTasks(source).forEach(task -> new ProgressRegister(registers, task).deleteRegisters());
+            TaskId.listTasks(source)
+                    .forEach(task -> new ProgressRegister(services.registers(), task).deleteRegisters());
         } catch (SonmarException e) {
             throw new SonmarException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -139,17 +147,27 @@ public record SourceCatalog(
     }
 
     private Catalog storeOptions(String name, Map<String, String> changes) {
-        return store.editCatalog(latest -> {
+        return services.catalogs().editCatalog(latest -> {
             KafkaSource source = getSource(latest, name);
-            Map<String, String> merged = new HashMap<>(source.options());
-            merged.putAll(changes);
-            return List.of(CatalogEdit.forObject(source.withOptions(new SourceOptions(merged).values())));
+            return List.of(CatalogEdit.forObject(
+                    source.withOptions(mergeOptions(source, changes).values())));
         });
+    }
+
+    private static SourceOptions mergeOptions(KafkaSource source, Map<String, String> changes) {
+        Map<String, String> merged = new HashMap<>(source.options());
+        merged.putAll(changes);
+        return new SourceOptions(merged);
+    }
+
+    private void checkUpstream(SourceOptions options, TableEntry table) {
+        options.checkAddresses();
+        new UpstreamCheck(options, services.secrets()).checkSource(table.definition());
     }
 
     /** Fences the tasks of a paused source and completes their batches here, because their gateways may hang. Returns the failures. */
     private List<String> stopTasks(KafkaSource source) {
-        TaskServices services = new TaskServices(store, registers, cuts, writer, secrets);
+
         List<TaskId> tasks = TaskId.listTasks(source);
         List<String> failures = new ArrayList<>();
         try (ExecutorService threads = Executors.newFixedThreadPool(

@@ -2,12 +2,10 @@ package com.sonmar.kafka;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.coordinator.CutResolver;
-import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataClient;
-import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.Subscription;
 import java.time.Duration;
@@ -29,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceRunner implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
     private static final TaskProgress MISSING_PROGRESS = TaskProgress.startAt(Map.of())
-            .withError("the source has no offsets, because it was dropped or restored from a backup; create it again");
+            .withStopReason(
+                    "the source has no offsets, because it was dropped or restored from a backup; create it again");
 
     private final MetadataClient metadata;
     private final String gatewayName;
@@ -43,38 +42,29 @@ public final class SourceRunner implements AutoCloseable {
     public record TaskStatus(
             String sourceName,
             TableDefinition table,
-            String topic,
             int taskIndex,
             @Nullable String gatewayName,
             TaskProgress progress,
+            SourceOptions options,
             boolean mayReadTable) {
-        /** Returns the task's error, which quotes a row's key only if {@code mayReadTable}. */
+        /** The error of a Debezium source can quote a row. */
         public @Nullable String getError() {
-            String error = progress.error() != null ? progress.error() : progress.duplicateKeyError();
-            if (error != null) {
-                return mayReadTable ? error : LateChangeFilter.omitKey(error);
-            }
-            if (progress.snapshotCheck().error() != null) {
-                return progress.snapshotCheck().error();
-            }
-            List<String> omittedColumns = progress.columns().listOmittedColumns(table);
-            return omittedColumns.isEmpty()
-                    ? null
-                    : "changes store NULL in the columns %s, which only the snapshot had, as with a generated or dropped source column; drop them, and compute a generated one in a view"
-                            .formatted(omittedColumns);
+            String error = progress.error() != null ? progress.error() : progress.stopReason();
+            return error != null && options.isDebezium() && !mayReadTable
+                    ? "the error is shown with the table's READ privilege"
+                    : error;
+        }
+
+        /** Returns null unless the source reads Debezium events. */
+        public @Nullable Boolean isChecked() {
+            return options.isDebezium() ? options.isChecked() : null;
         }
     }
 
-    public SourceRunner(
-            MetadataClient metadata,
-            RegisterStore taskRegisters,
-            String gatewayName,
-            CutResolver cuts,
-            LogWriteService writer,
-            ClientSecrets secrets) {
+    public SourceRunner(MetadataClient metadata, String gatewayName, TaskServices services) {
         this.metadata = metadata;
         this.gatewayName = gatewayName;
-        services = new TaskServices(metadata.getCatalogStore(), taskRegisters, cuts, writer, secrets);
+        this.services = services;
         subscriptions.add(metadata.getCatalogStore().addListener(_ -> assignTasks()));
         subscriptions.add(metadata.getMembership().addListener(Role.GATEWAY, _ -> assignTasks()));
     }
@@ -87,10 +77,10 @@ public final class SourceRunner implements AutoCloseable {
                 .map(task -> new TaskStatus(
                         task.source().name(),
                         catalog.getTable(task.source().tableId()).definition(),
-                        new SourceOptions(task.source().options()).getTopic(),
                         task.index(),
                         task.isPaused() ? null : task.selectGateway(gateways),
                         readProgress(task).orElse(MISSING_PROGRESS),
+                        new SourceOptions(task.source().options()),
                         mayRead.test(catalog.getTable(task.source().tableId()).definition())))
                 .toList();
     }

@@ -2,6 +2,10 @@ package com.sonmar.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.kafka.client.ClientFactory;
+import com.sonmar.kafka.client.RangeReader;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.client.TopicInspector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

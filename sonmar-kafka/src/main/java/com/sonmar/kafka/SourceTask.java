@@ -9,6 +9,14 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.client.ClientFactory;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.client.SourceStoppedException;
+import com.sonmar.kafka.debezium.apply.SnapshotState;
+import com.sonmar.kafka.debezium.check.CompactionGuard;
+import com.sonmar.kafka.debezium.check.StaleRowCheck;
+import com.sonmar.kafka.debezium.check.UpstreamCheck;
+import com.sonmar.kafka.debezium.check.UpstreamMonitor;
 import com.sonmar.metadata.Catalog;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +65,10 @@ final class SourceTask implements Runnable {
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final ProgressRegister register;
     private final BatchAppender appender;
+    private final UpstreamMonitor monitor;
     private volatile long appendedSequence;
     private @Nullable String stopReason;
+    private boolean waitsForAlter;
 
     SourceTask(TaskId id, TaskServices services, IntSupplier gatewayTaskCount) {
         this.id = id;
@@ -67,6 +77,7 @@ final class SourceTask implements Runnable {
         register = new ProgressRegister(services.registers(), id);
         appender = new BatchAppender(id, services);
         options = new SourceOptions(id.source().options());
+        monitor = new UpstreamMonitor(new UpstreamCheck(options, services.secrets()));
     }
 
     /** For a paused source, returns once the last batch is complete. */
@@ -84,7 +95,7 @@ final class SourceTask implements Runnable {
             } catch (RuntimeException e) {
                 reportFailure(e);
             }
-        } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, RETRY_DELAY));
+        } while (!waitsForAlter && !Uninterruptibles.awaitUninterruptibly(stopSignal, RETRY_DELAY));
     }
 
     /** Makes {@link #run} return after the batch in progress. */
@@ -146,6 +157,9 @@ final class SourceTask implements Runnable {
                         throw new SourceStoppedException(knownReason);
                     }
                     action.accept(readers);
+                } catch (DebeziumStage.AmbiguousSnapshotException e) {
+                    waitsForAlter = true;
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", e.getMessage());
                 } catch (SourceStoppedException e) {
                     stopReason = clients.redactSecrets(requireNonNull(e.getMessage()));
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", e.getMessage());
@@ -190,6 +204,7 @@ final class SourceTask implements Runnable {
         CompactionGuard guard = readers.guard();
         TaskProgress progress = findProgress().orElseThrow();
         reader.seekPositions(progress.getPositions());
+        DebeziumStage debezium = new DebeziumStage(id, services, readers);
         int fixedRowBytes =
                 BatchLayout.create(services.catalogs().getCached(), id.source()).getFixedRowBytes();
         Map<Integer, Long> firstLoadEnds = progress.needsStaleRowCheck()
@@ -207,8 +222,17 @@ final class SourceTask implements Runnable {
                     checkStaleRows(readers);
                     progress = progress.withStaleRowCheck(false);
                 }
+                if (progress.snapshots().generation() instanceof SnapshotState.Generation generation
+                        && generation.endOffsets() != null
+                        && progress.coversOffsets(generation.endOffsets())) {
+                    Futures.getResult(append);
+                    progress = finishGeneration(progress, generation, debezium);
+                }
+                monitor.pollCheck(() -> BatchLayout.create(services.catalogs().getCached(), id.source())
+                        .table());
                 List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch(fixedRowBytes);
                 if (records.isEmpty()) {
+                    progress = progress.withSnapshots(debezium.endIdleSnapshot(progress.snapshots()));
                     Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
                     if (System.nanoTime() - timeUpdateNanos > IDLE_WRITE_INTERVAL.toNanos()) {
                         progress = progress.withUnreadSince(guard.getUnreadSinceMillis());
@@ -227,22 +251,23 @@ final class SourceTask implements Runnable {
                     break;
                 }
                 if (layout.getFixedRowBytes() > fixedRowBytes) {
-                    reader.returnRecords(records);
+                    reader.truncateBatch(records, 0);
                     fixedRowBytes = layout.getFixedRowBytes();
                     continue;
                 }
                 LogWriteService.MemoryReservation memory = appender.reserveMemory(records, layout);
                 try {
-                    DecodedBatch batch = decodeBatch(records, progress.offsets(), layout, readers);
+                    Future<?> lastAppend = append;
+                    DebeziumStage.Result decoded = options.isDebezium()
+                            ? debezium.decodeRecords(records, progress, layout, () -> Futures.getResult(lastAppend))
+                            : new DebeziumStage.Result(decodeJsonBatch(records, layout, reader), SnapshotState.EMPTY);
+                    DecodedBatch batch = decoded.batch();
                     Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
                     TaskProgress next = progress.withUnreadSince(guard.getUnreadSinceMillis())
-                            .withEventChecks(
-                                    batch.columns(),
-                                    readers.filter().getDuplicateKeyError(),
-                                    readers.filter().getLastChanges())
+                            .withSnapshots(decoded.snapshots())
                             .withBatch(
                                     new TaskProgress.PendingBatch(progress.offsets(), records.size()),
-                                    batch.rejectedCount(),
+                                    batch.getRejectedCount(),
                                     positions,
                                     reader.getLag());
                     Futures.getResult(append);
@@ -262,22 +287,32 @@ final class SourceTask implements Runnable {
     }
 
     /** Moves the last of {@code records} back to the reader, until the rows of the others fit in a batch. */
-    private DecodedBatch decodeBatch(
-            List<ConsumerRecord<byte[], byte[]>> records,
-            Map<Integer, Long> startOffsets,
-            BatchLayout layout,
-            TaskReaders readers) {
+    private DecodedBatch decodeJsonBatch(
+            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, PartitionReader reader) {
         while (true) {
-            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
-                    readers.filterRecords(records, startOffsets, layout.table()), layout, options);
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(records, layout, options);
             if (batch != null) {
                 return batch;
             }
-            var secondHalf = records.subList(records.size() / 2, records.size());
-            readers.filter().clearHistory();
-            readers.partitions().returnRecords(secondHalf);
-            secondHalf.clear();
+            reader.truncateBatch(records, records.size() / 2);
         }
+    }
+
+    /** Each group of deletes takes a sequence number, so the shards ignore it after a later batch. A new attempt scans the table again. */
+    private TaskProgress finishGeneration(
+            TaskProgress progress, SnapshotState.Generation generation, DebeziumStage debezium) {
+        var positions = progress.getPositions();
+        register.storeProgress(progress.withoutBatch(positions, null));
+        debezium.deleteEarlierRows(generation, (table, deletes) -> {
+            TaskProgress next = findProgress()
+                    .orElseThrow()
+                    .withBatch(new TaskProgress.PendingBatch(progress.offsets(), 0), 0, positions, null);
+            register.storeProgress(next.withoutBatch(positions, null));
+            appender.appendDeletes(next.sequence(), table, deletes);
+        });
+        register.storeProgress(
+                findProgress().orElseThrow().withSnapshots(progress.snapshots().withGeneration(null)));
+        return findProgress().orElseThrow();
     }
 
     /** Checks the range of {@code records}, which starts at the offsets of {@code progress}, and returns its end. */

@@ -1,6 +1,7 @@
 package com.sonmar.kafka;
 
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
+import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.metadata.Member;
 import java.util.List;
 import java.util.stream.IntStream;

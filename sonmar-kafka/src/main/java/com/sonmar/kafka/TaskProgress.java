@@ -2,10 +2,12 @@ package com.sonmar.kafka;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.sonmar.common.schema.TableDefinition;
-import java.util.List;
+import com.sonmar.kafka.debezium.apply.SnapshotState;
+import com.sonmar.kafka.debezium.check.StaleRowCheck;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,10 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param layoutName the register with the {@link BatchLayout} of the last batch
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
- * @param columns empty if the stored value lacks it
- * @param duplicateKeyError the first finding of a {@link DuplicateKeyCheck}, which does not stop the task
- * @param snapshotCheck empty if the stored value lacks it
+ * @param snapshots empty if the stored value lacks it
  */
+@JsonIgnoreProperties({"columns", "duplicateKeyError", "snapshotCheck"})
 public record TaskProgress(
         int formatVersion,
         long sequence,
@@ -44,10 +45,8 @@ public record TaskProgress(
         @Nullable String layoutName,
         @Nullable String stopReason,
         boolean needsStaleRowCheck,
-        ColumnHistory columns,
-        @Nullable String duplicateKeyError,
-        SnapshotRestartCheck snapshotCheck) {
-    private static final int FORMAT_VERSION = 2;
+        SnapshotState snapshots) {
+    private static final int FORMAT_VERSION = 3;
     private static final int MAX_ERROR_LENGTH = 1000;
 
     /** The range of the last batch. The last three components are its layout in format version 0, and otherwise unused. */
@@ -68,8 +67,7 @@ public record TaskProgress(
                 "formatVersion is %s; expected at most %s",
                 formatVersion,
                 FORMAT_VERSION);
-        columns = Objects.requireNonNullElse(columns, ColumnHistory.EMPTY);
-        snapshotCheck = Objects.requireNonNullElse(snapshotCheck, SnapshotRestartCheck.EMPTY);
+        snapshots = Objects.requireNonNullElse(snapshots, SnapshotState.EMPTY);
     }
 
     static TaskProgress startAt(Map<Integer, OffsetAndMetadata> positions) {
@@ -87,9 +85,7 @@ public record TaskProgress(
                 null,
                 null,
                 false,
-                ColumnHistory.EMPTY,
-                null,
-                SnapshotRestartCheck.EMPTY);
+                SnapshotState.EMPTY);
     }
 
     /** Before format version 2, only its size in Kafka limited a batch. */
@@ -100,6 +96,11 @@ public record TaskProgress(
     /** Returns the lag including the pending batch, so that 0 means that queries see every record that was fetched. */
     public @Nullable Long computeTotalLag() {
         return lag == null ? null : lag + (pendingBatch == null ? 0 : pendingBatch.recordCount());
+    }
+
+    /** Returns {@code snapshot}, {@code streaming} or {@code needs reload}. */
+    public String getState() {
+        return stopReason != null ? "needs reload" : snapshots.generation() != null ? "snapshot" : "streaming";
     }
 
     boolean coversOffsets(Map<Integer, Long> endOffsets) {
@@ -125,9 +126,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
@@ -145,9 +144,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withError(String message) {
@@ -165,9 +162,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withStopReason(String reason) {
@@ -185,9 +180,7 @@ public record TaskProgress(
                 layoutName,
                 Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."),
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withUnreadSince(@Nullable Long millis) {
@@ -205,9 +198,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withLayoutName(@Nullable String name) {
@@ -225,9 +216,7 @@ public record TaskProgress(
                 name,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     TaskProgress withStaleRowCheck(boolean isNeeded) {
@@ -245,13 +234,10 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 isNeeded,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
-    /** Adds what the Debezium events of a batch have shown. */
-    TaskProgress withEventChecks(ColumnHistory batchColumns, @Nullable String batchError, List<RowChange> changes) {
+    TaskProgress withSnapshots(SnapshotState state) {
         return new TaskProgress(
                 formatVersion,
                 sequence,
@@ -266,9 +252,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns.appendHistory(batchColumns),
-                duplicateKeyError != null ? duplicateKeyError : batchError,
-                snapshotCheck.addChanges(changes));
+                state);
     }
 
     /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
@@ -289,9 +273,7 @@ public record TaskProgress(
                 layoutName,
                 stopReason,
                 needsStaleRowCheck,
-                columns,
-                duplicateKeyError,
-                snapshotCheck);
+                snapshots);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

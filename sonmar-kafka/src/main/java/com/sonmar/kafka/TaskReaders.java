@@ -1,6 +1,13 @@
 package com.sonmar.kafka;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.client.ClientFactory;
+import com.sonmar.kafka.client.RangeReader;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.client.TopicInspector;
+import com.sonmar.kafka.debezium.check.CompactionGuard;
+import com.sonmar.kafka.debezium.decode.RowChange;
+import com.sonmar.kafka.debezium.order.LateChangeFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -43,6 +50,8 @@ record TaskReaders(
     /** Returns the records of a batch that are to be applied. */
     List<ConsumerRecord<byte[], byte[]>> filterRecords(
             List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
-        return options.isDebezium() ? filter.filterRecords(records, startOffsets, table) : records;
+        return options.isDebezium()
+                ? filter.filterRecords(records, RowChange.describeRecords(records, table), startOffsets, table)
+                : records;
     }
 }

@@ -2,16 +2,19 @@ package com.sonmar.kafka;
 
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.RegisterStore;
 
 /** What the tasks on one gateway share. */
-record TaskServices(
+public record TaskServices(
         CatalogStore catalogs,
         RegisterStore registers,
         CutResolver cuts,
+        QueryRunner queries,
         LogWriteService writer,
         ClientSecrets secrets) {
     /** Returns a version with all DDL that was acknowledged before the call. */

@@ -10,6 +10,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.testsupport.PostgresOracle;
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Decodes what Debezium itself emits for changes in a real PostgreSQL. */
 class DebeziumEventsTest {
@@ -55,11 +55,12 @@ class DebeziumEventsTest {
             .put("note", DataType.TEXT)
             .build());
 
-    /** The settings that docs/kafka.md requires. */
+    /** The required settings that determine how values are encoded. */
     private static final String REQUIRED_SETTINGS = """
             converter.schemas.enable=true
             converter.replace.null.with.default=false
             decimal.handling.mode=string
+            include.unknown.datatypes=true
             """;
 
     private static PostgresOracle postgres;
@@ -230,20 +231,6 @@ class DebeziumEventsTest {
                 .containsSubsequence("\"note\"", "replace.null.with.default=false", "\"zoned\"", "\"weight\"");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a snapshot's event does not show the converter's setting",
-            withExceptions = AssertionError.class)
-    void aSnapshotStoresNoDefaultInPlaceOfNull() throws Exception {
-        DecodedBatch batch = decodeRecords(captureRecords(
-                "snapshot_default",
-                REQUIRED_SETTINGS + "converter.replace.null.with.default=true",
-                "ALTER TABLE snapshot_default ALTER note SET DEFAULT 'none'",
-                1));
-
-        assertThat(applyChanges(batch)).allMatch(row -> row.getLast() == null);
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             days    | date[]      | {2024-02-29,NULL}        | ["2024-02-29", null]
@@ -277,28 +264,27 @@ class DebeziumEventsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the event equals that of a NULL boolean", withExceptions = AssertionError.class)
-    void anArrayOfSingleBitsIsNotStoredAsNull() throws Exception {
+    void aValueOfAnUnknownTypeArrivesAsBytes() throws Exception {
         DecodedBatch batch = decodeRecords(captureRecords(
-                "flags", REQUIRED_SETTINGS, "ALTER TABLE flags ALTER details TYPE bit(1)[] USING '{1}'", 1));
-
-        assertThat(applyChanges(batch)).allMatch(row -> row.get(9) != null);
+                "included",
+                REQUIRED_SETTINGS,
+                "ALTER TABLE included ALTER data TYPE pg_lsn USING '0/1A'",
+                2,
+                "UPDATE included SET paid = true"));
+        assertThat(applyChanges(batch).getFirst().get(8)).isEqualTo(parseValue(DataType.BYTEA, "0/1A"));
     }
 
-    @Test
-    void aValueOfAnUnknownTypeArrivesAsBytesIfItIsIncluded() throws Exception {
-        assertThat(applyChanges(captureUnknownType("included", "include.unknown.datatypes=true"))
-                        .getFirst()
-                        .get(8))
-                .isEqualTo(parseValue(DataType.BYTEA, "0/1A"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the event equals that of a source table without the column",
-            withExceptions = AssertionError.class)
-    void aValueOfAnUnknownTypeIsNotStoredAsNull() throws Exception {
-        assertThat(applyChanges(captureUnknownType("unknown", ""))).allMatch(row -> row.get(8) != null);
+    /** PostgreSQL does not enforce a column's number of dimensions, so no check of its catalog excludes these. */
+    @ParameterizedTest
+    @CsvSource({"grid_numbers, integer[]", "grid_strings, text[]"})
+    void aMultidimensionalArrayIsRejected(String table, String type) throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                table,
+                REQUIRED_SETTINGS,
+                "ALTER TABLE %s ALTER details TYPE %s USING '{{1,2},{3,4}}'".formatted(table, type),
+                2,
+                "UPDATE " + table + " SET details = '{{5},{6}}'"));
+        assertThat(getReasons(batch)).hasSize(2).allMatch(reason -> reason.contains("multidimensional"));
     }
 
     @Test
@@ -332,15 +318,6 @@ class DebeziumEventsTest {
         DecodedBatch batch = decodeRecords(List.of(createRecord(key, value)));
         assertThat(batch.rows()).isEmpty();
         assertThat(getReasons(batch)).singleElement().asString().contains(expectedReason);
-    }
-
-    private static DecodedBatch captureUnknownType(String table, String setting) throws Exception {
-        return decodeRecords(captureRecords(
-                table,
-                REQUIRED_SETTINGS + setting,
-                "ALTER TABLE " + table + " ALTER data TYPE pg_lsn USING '0/1A'",
-                2,
-                "UPDATE " + table + " SET paid = true"));
     }
 
     private static DecodedBatch captureChanges(String table, String settings, int recordCount, String... statements)

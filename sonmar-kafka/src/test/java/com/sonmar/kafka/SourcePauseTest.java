@@ -7,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.MetadataClient;
@@ -49,7 +50,7 @@ class SourcePauseTest {
                     Map.of(0, new OffsetAndMetadata(5)),
                     0L);
 
-            new SourceCatalog(catalogs, registers, null, null, new ClientSecrets(""))
+            new SourceCatalog(new TaskServices(catalogs, registers, null, null, null, new ClientSecrets("")))
                     .alterSource("feed", Map.of("paused", "true"));
 
             assertThatThrownBy(() -> attempt.storeBatch(nextProgress, new BatchLayout(table, table, false)))

@@ -24,7 +24,7 @@ public final class KafkaMonitoring {
         tables.register(new SystemTable<>("sonmar.kafka_tasks", context -> readStatuses(runner, context))
                 .addColumn("source_name", DataType.TEXT, TaskStatus::sourceName)
                 .addColumn("table_name", DataType.TEXT, task -> task.table().name())
-                .addColumn("topic", DataType.TEXT, TaskStatus::topic)
+                .addColumn("topic", DataType.TEXT, task -> task.options().getTopic())
                 .addColumn("task", DataType.INTEGER, TaskStatus::taskIndex)
                 .addColumn("gateway", DataType.TEXT, TaskStatus::gatewayName)
                 .addColumn(
@@ -44,7 +44,9 @@ public final class KafkaMonitoring {
                         DataType.BIGINT,
                         task -> task.progress().rejectedCount())
                 .addColumn("lag", DataType.BIGINT, task -> task.progress().computeTotalLag())
-                .addColumn("error", DataType.TEXT, TaskStatus::getError));
+                .addColumn("error", DataType.TEXT, TaskStatus::getError)
+                .addColumn("state", DataType.TEXT, task -> task.progress().getState())
+                .addColumn("checked", DataType.BOOLEAN, TaskStatus::isChecked));
         Map<String, ToLongFunction<TaskProgress>> measures = Map.of(
                 "sonmar.kafka.lag", progress -> Objects.requireNonNullElse(progress.computeTotalLag(), 0L),
                 "sonmar.kafka.rejected.records", TaskProgress::rejectedCount,

@@ -24,8 +24,9 @@ import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
-import com.sonmar.kafka.ClientSecrets;
 import com.sonmar.kafka.SourceCatalog;
+import com.sonmar.kafka.TaskServices;
+import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.MetadataClient;
@@ -94,12 +95,13 @@ final class SimulatedGateway implements AutoCloseable {
                 new PostgresCatalog(systemTables, archive),
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), context.settings()),
-                new SourceCatalog(
+                new SourceCatalog(new TaskServices(
                         metadata.getCatalogStore(),
                         metadata.getRegisterStore(),
                         coordinator.getCutResolver(),
+                        coordinator.getQueryRunner(),
                         writeService,
-                        new ClientSecrets(context.settings())),
+                        new ClientSecrets(context.settings()))),
                 Map.of());
     }
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Debezium source applies a key's changes in their database's order, and stops if the topic does not show them all or their order. */
 class DebeziumOrderTest extends KafkaFixture {
@@ -53,22 +52,19 @@ class DebeziumOrderTest extends KafkaFixture {
         assertThat(queryText("SELECT count(*), min(lsn) FROM " + name)).isEqualTo("3000 6000");
     }
 
-    /** The update was logged before the snapshot's position. If it was also sent before the snapshot, a clock has stepped back. */
+    /** The update was logged before the snapshot's position. Only one that the snapshot's run has streamed is known to follow it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aChangeThatIsStreamedAfterASnapshotFollowsIt(boolean isSentAfterSnapshot) throws Exception {
-        String name = "snapshot_" + isSentAfterSnapshot;
-        String event =
-                "{\"op\": \"%s\", \"after\": {\"id\": 1, \"lsn\": %d}, \"source\": {\"lsn\": %2$d, \"ts_ms\": %d}}";
-        long snapshotMillis = START_MILLIS + (isSentAfterSnapshot ? 0 : 5000);
+    void aChangeThatIsStreamedAfterASnapshotFollowsIt(boolean isSameRun) throws Exception {
+        String name = "snapshot_" + isSameRun;
         createTableAndTopic(name, 2);
-        broker.sendRecords(Stream.of(
-                new ProducerRecord<>(name, 0, START_MILLIS + 10, formatKey(1), event.formatted("r", 9, snapshotMillis)),
-                new ProducerRecord<>(
-                        name, 1, START_MILLIS + 20, formatKey(1), event.formatted("u", 8, START_MILLIS - 1))));
+        var read = createEvent(name, 0, 10, "r", 1, 9);
+        var update = createEvent(name, 1, 20, "u", 1, 8);
+        read.headers().add("__debezium.context.runId", new byte[] {1});
+        update.headers().add("__debezium.context.runId", new byte[] {(byte) (isSameRun ? 1 : 2)});
+        broker.sendRecords(Stream.of(read, update));
         createDebeziumSource(name, "");
-
-        if (isSentAfterSnapshot) {
+        if (isSameRun) {
             assertThat(waitForErrorOrEnd(name)).isEqualTo("null");
             assertThat(queryText("SELECT * FROM " + name)).isEqualTo("1 8");
         } else {
@@ -106,15 +102,27 @@ class DebeziumOrderTest extends KafkaFixture {
     }
 
     @Test
+    void anEventWithoutAPositionOutsideItsDefaultPartitionStopsTheSource() throws Exception {
+        int id = PARTITION_0_IDS.getFirst();
+        createTableAndTopic("positionless", 2);
+        broker.sendRecords(Stream.of(new ProducerRecord<>(
+                "positionless", 1, formatKey(id), "{\"op\": \"c\", \"after\": " + formatKey(id) + "}")));
+        createDebeziumSource("positionless", "");
+        assertThat(waitForErrorOrEnd("positionless")).contains("has no position");
+    }
+
+    /** The rows of one binlog event share a position. Their timestamps do not order them. */
+    @Test
     void changesOfUnknownOrderStopTheSource() throws Exception {
         createTableAndTopic("undecided", 2);
         broker.sendRecords(IntStream.range(0, 2)
                 .mapToObj(partition -> new ProducerRecord<>(
                         "undecided",
                         partition,
-                        START_MILLIS,
+                        START_MILLIS + 1000 * partition,
                         formatKey(4711),
-                        "{\"op\": \"u\", \"after\": {\"id\": 4711, \"lsn\": " + partition + "}}")));
+                        "{\"op\": \"u\", \"after\": {\"id\": 4711, \"lsn\": " + partition
+                                + "}, \"source\": {\"file\": \"bin.01\", \"pos\": 4}}")));
         createDebeziumSource("undecided", "");
 
         assertThat(waitForErrorOrEnd("undecided")).contains("order", "4711");
@@ -220,7 +228,7 @@ class DebeziumOrderTest extends KafkaFixture {
         waitUntilTrue("SELECT max(lsn) = 3 FROM renewed");
     }
 
-    /** Two changes of unknown order hold up the load until compaction removes one of them, and the tombstone behind it. */
+    /** A rejected event holds up the load until compaction removes it, and the tombstone behind it. */
     @Test
     void aTombstoneThatExpiresDuringTheFirstLoadStopsTheSource() throws Exception {
         String name = "expiring";
@@ -238,16 +246,14 @@ class DebeziumOrderTest extends KafkaFixture {
                 .all()
                 .get();
         cluster.execute("CREATE TABLE expiring (id bigint PRIMARY KEY, lsn bigint)");
-        String unordered = "{\"op\": \"u\", \"after\": {\"id\": " + otherId + "}}";
+        String rejected = "{\"op\": \"x\"}";
         broker.sendRecords(Streams.concat(
                 Stream.of(createEvent(name, 1, millis, "c", id, 1)),
                 IntStream.range(0, 40_000).mapToObj(_ -> createEvent(name, 0, millis + 1, "u", otherId, 1)),
-                IntStream.range(0, 2)
-                        .mapToObj(partition ->
-                                new ProducerRecord<>(name, partition, START_MILLIS, formatKey(otherId), unordered)),
+                Stream.of(new ProducerRecord<>(name, 0, START_MILLIS, formatKey(otherId), rejected)),
                 createDeletion(name, id)));
         createDebeziumSource(name, "");
-        assertThat(waitForErrorOrEnd(name)).contains("order");
+        waitUntilTrue("SELECT error LIKE 'cannot apply%' FROM sonmar.kafka_tasks WHERE source_name = 'expiring'");
         cluster.execute("ALTER KAFKA SOURCE expiring SET (paused = true)");
         for (Duration nextRetention : List.of(Duration.ofMillis(1), retention)) {
             broker.compactTopic(
@@ -258,54 +264,42 @@ class DebeziumOrderTest extends KafkaFixture {
         waitUntilTrue("SELECT error LIKE '%former partition%' FROM sonmar.kafka_tasks WHERE source_name = 'expiring'");
     }
 
-    /** The clock has stepped back between the row's event and its tombstone, or between the tombstone and the row's next event. */
+    /** The row's timestamp contradicts its position, as after a step of the producer's clock. */
     @ParameterizedTest
-    @CsvSource({"deleted_later, 1000, 1, 5", "deleted_earlier, -1000, 9, 5"})
-    void positionsThatContradictTheTimeOfATombstoneStopTheSource(
-            String name, int rowMillis, int rowLsn, int neighborLsn) throws Exception {
-        loadTombstoneWithoutEvent(name, rowMillis, rowLsn, neighborLsn);
-
-        assertThat(waitForErrorOrEnd(name)).contains("order of the changes");
+    @CsvSource({"deleted_later, 1000, 1, 0", "deleted_earlier, -1000, 9, 1"})
+    void thePositionsAroundATombstoneOrderIt(String name, int rowMillis, int rowLsn, int expectedRowCount)
+            throws Exception {
+        loadTombstoneWithoutEvent(name, rowMillis, rowLsn, 4, 6);
+        assertThat(waitForErrorOrEnd(name)).isEqualTo("null");
+        assertThat(queryText("SELECT count(*) FROM " + name + " WHERE id < 100"))
+                .isEqualTo("%d", expectedRowCount);
     }
 
+    /** The delete had LSN 8 or 10. */
     @Test
-    void aRowThatFollowsATombstoneWithoutItsEventStays() throws Exception {
-        loadTombstoneWithoutEvent("created_again", 1000, 9, 5);
-
-        waitUntilTrue("SELECT max(lsn) = 9 AND count(*) = 3 FROM created_again");
-    }
-
-    /** The delete had LSN 10. The same records remain if it had LSN 8 and the clock was right. */
-    @Test
-    @ExpectedToFail(value = "only the timestamp orders the tombstone", withExceptions = AssertionError.class)
-    void aTombstoneWithoutItsEventDeletesAMovedRowAfterAClockStep() throws Exception {
-        loadTombstoneWithoutEvent("undetected", 1000, 9, 5);
-
-        assertThat(waitForErrorOrEnd("undetected") + queryText("SELECT count(*) FROM undetected WHERE lsn = 9"))
-                .doesNotEndWith("null1");
+    void aTombstoneThatOnlyItsTimestampOrdersStopsTheSource() throws Exception {
+        loadTombstoneWithoutEvent("undetected", 1000, 9, 5, 11);
+        assertThat(waitForErrorOrEnd("undetected")).contains("order of the changes");
     }
 
     /** Loads a row from partition 1, and from partition 0 its tombstone between two events of other keys. */
-    private static void loadTombstoneWithoutEvent(String name, int rowMillis, int rowLsn, int neighborLsn)
+    private static void loadTombstoneWithoutEvent(String name, int rowMillis, int rowLsn, int previousLsn, int nextLsn)
             throws Exception {
         int id = PARTITION_0_IDS.getFirst();
         createTableAndTopic(name, 2);
         broker.sendRecords(Streams.concat(
                 Stream.of(
                         createEvent(name, 1, rowMillis, "c", id, rowLsn),
-                        createEvent(name, 0, 0, "c", 100, neighborLsn)),
+                        createEvent(name, 0, 0, "c", 100, previousLsn)),
                 createDeletion(name, id)));
         broker.compactTopic(
-                name,
-                Duration.ofDays(1),
-                createEvent(name, 0, 0, "u", 101, neighborLsn),
-                record -> record.offset() == 1);
+                name, Duration.ofDays(1), createEvent(name, 0, 0, "u", 101, nextLsn), record -> record.offset() == 1);
         createDebeziumSource(name, "");
     }
 
     private static String waitForErrorOrEnd(String source) throws Exception {
         String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + source + "'";
-        waitUntilTrue("SELECT error LIKE '%; %create the source%' OR (lag = 0 AND record_count > 0)" + task);
+        waitUntilTrue("SELECT state = 'needs reload' OR (lag = 0 AND record_count > 0)" + task);
         return queryText("SELECT error" + task);
     }
 
@@ -315,7 +309,7 @@ class DebeziumOrderTest extends KafkaFixture {
     }
 
     private static void createDebeziumSource(String name, String extraOptions) throws Exception {
-        createSource(name, ", format = 'debezium'" + extraOptions);
+        createSource(name, ", format = 'debezium', checked = false" + extraOptions);
     }
 
     private static Stream<ProducerRecord<String, String>> createDeletion(String topic, int id) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -18,7 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Snapshots beside restarts of Kafka Connect. The events have the {@code source} fields of Debezium 3.7 for PostgreSQL 15. */
 class DebeziumSnapshotTest extends KafkaFixture {
     private static final long START_MILLIS = System.currentTimeMillis() - 60_000;
-    private static final String RESTART_ERROR = "started its initial snapshot again";
 
     private final List<ProducerRecord<String, String>> records = new ArrayList<>();
     private String name = "";
@@ -46,182 +46,195 @@ class DebeziumSnapshotTest extends KafkaFixture {
         assertThat(queryText("TABLE " + name)).isEqualTo("1 24");
     }
 
-    /** The events are also those of a database that was replaced, or of a clock that stepped back. */
     @Test
-    @ExpectedToFail(value = "the read has a lower position and a later time", withExceptions = AssertionError.class)
-    void aBlockingSnapshotThatIsRepeatedAfterALaterChangeIsApplied() throws Exception {
+    void aBlockingSnapshotThatIsRepeatedAfterALaterChangeIsSkipped() throws Exception {
         createObjects("repeated_blocking", 2);
         addRecord(0, createEvent("u", 1, null, 15, 20));
         runId = "run-2";
         addRecord(1, createEvent("r", 1, "last", 10, 10));
-
         assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("TABLE " + name)).isEqualTo("1 20");
     }
 
+    /** Connect stops during its first snapshot, and the odd keys are deleted before it starts again. */
     @ParameterizedTest
-    @CsvSource({
-        "unfinished, r, first, 1, true",
-        "other_table_unfinished, r, last_in_data_collection, 2, true",
-        "streamed, c, , 2, true",
-        "without_run_id, r, first, 1, false"
-    })
-    void anInitialSnapshotAfterOtherEventsIsReported(
-            String tableName, String operation, @Nullable String snapshot, int partitionCount, boolean hasRunId)
-            throws Exception {
-        createObjects(tableName, partitionCount);
+    @CsvSource({"1, true", "3, true", "1, false"})
+    void aRepeatedSnapshotDeletesTheKeysThatItLacks(int partitionCount, boolean hasRunId) throws Exception {
+        int keyCount = 20_000;
+        createObjects("unfinished_" + partitionCount + hasRunId, partitionCount);
         runId = hasRunId ? "run-1" : null;
-        addRecord(0, createEvent(operation, 1, snapshot, null, 10));
+        for (int id = 0; id < keyCount; id++) {
+            addRecord(id % partitionCount, createEvent("r", id, id == 0 ? "first" : "true", null, 10));
+        }
         assertThat(loadRecords()).isEqualTo("null");
-        restartTask();
+        cluster.execute("CALL sonmar.tier('" + name + "')");
         runId = hasRunId ? "run-2" : null;
-        addRecord(partitionCount - 1, createEvent("r", 2, "first", null, 20));
-        assertThat(loadRecords()).contains(RESTART_ERROR, "new topic");
-        restartTask();
-        addRecord(0, createEvent("c", 3, null, null, 30));
+        for (int id = 0; id < keyCount - 2; id += 2) {
+            addRecord(id % partitionCount, createEvent("r", id, id == 0 ? "first" : "true", null, 20));
+        }
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("SELECT count(*) FROM " + name) + " " + readState())
+                .isEqualTo(keyCount + " snapshot");
 
-        assertThat(loadRecords()).contains(RESTART_ERROR);
-        assertThat(queryText("SELECT count(*) FROM " + name + " WHERE id > 1")).isEqualTo("2");
+        restartTask();
+        addRecord((keyCount - 2) % partitionCount, createEvent("r", keyCount - 2, "last_in_data_collection", null, 20));
+        addRecord(1 % partitionCount, createEvent("c", 1, null, null, 30));
+        assertThat(loadRecords()).isEqualTo("null");
+        waitForStreaming();
+        assertThat(queryText("SELECT lsn, count(*) FROM " + name + " GROUP BY 1 ORDER BY 1"))
+                .isEqualTo("20 10000; 30 1");
+    }
+
+    /** The connector's offsets were reset. The one read has no marker of the table's end. */
+    @Test
+    void aSnapshotOfOneRowAfterStreamedCommitsDeletesTheOthers() throws Exception {
+        createObjects("reset_offsets", 1);
+        addRecord(0, createEvent("r", 1, "last", null, 10));
+        addRecord(0, createEvent("c", 2, null, 15, 20));
+        runId = "run-2";
+        addRecord(0, createEvent("r", 2, "first", null, 30));
+        assertThat(loadRecords()).isEqualTo("null");
+        waitForStreaming();
+        assertThat(queryText("TABLE " + name)).isEqualTo("2 30");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void snapshotsThatOmitNoDeletesAreNoError(int partitionCount) throws Exception {
+    void snapshotsThatMayHaveAFilterDeleteNoRow(int partitionCount) throws Exception {
         createObjects("healthy_" + partitionCount, partitionCount);
         int lastPartition = partitionCount - 1;
         ObjectNode firstRead = createEvent("r", 1, "first", null, 10);
         addRecord(0, firstRead);
         addRecord(lastPartition, createEvent("r", 2, "last", null, 10));
         // A blocking snapshot that the first streamed transaction requests.
-        addRecord(0, createEvent("r", 1, "first", null, 12));
+        addRecord(0, createEvent("r", 1, "last", null, 12));
         runId = "run-2";
         addRecord(0, firstRead);
-        addRecord(lastPartition, createEvent("r", 2, "incremental", null, 14));
-        addRecord(lastPartition, createEvent("r", 2, "incremental", 20, 20));
+        addRecord(0, createEvent("r", 1, "incremental", null, 14));
+        addRecord(0, createEvent("r", 1, "incremental", 20, 20));
         // A blocking snapshot that a crash interrupts.
         addRecord(0, createEvent("r", 1, "first", 30, 30));
         runId = "run-3";
-        addRecord(0, createEvent("r", 1, "first", 35, 35));
-
+        addRecord(0, createEvent("r", 1, "last", 35, 35));
         assertThat(loadRecords()).isEqualTo("null");
+        waitForStreaming();
+        assertThat(queryText("SELECT count(*) FROM " + name)).isEqualTo("2");
     }
 
     @Test
-    void aReadThatArrivesAfterAChangeOfAnotherPartitionIsNoError() throws Exception {
+    void aReadThatArrivesAfterAChangeOfAnotherPartitionDeletesNoRow() throws Exception {
         createObjects("late_read", 2);
-        runId = null;
-        addRecord(0, createEvent("r", 1, "first", null, 10));
+        addRecord(0, createEvent("r", 1, "last", null, 10));
         addRecord(1, createEvent("c", 2, null, null, 9));
         var delayedRead = records.removeFirst();
         loadRecords();
         records.add(delayedRead);
-
         assertThat(loadRecords()).isEqualTo("null");
-    }
-
-    /** Key 1 was deleted between the snapshots. A transaction then moves a row to it, and deletes that row. */
-    @Test
-    void aReadFromBeforeALaterInitialSnapshotShowsNoDeferrableKey() throws Exception {
-        createObjects("always", 1);
-        addRecord(0, createEvent("r", 1, "last", null, 10));
-        runId = "run-2";
-        addRecord(0, createEvent("r", 2, "last", null, 20));
-        addRecord(0, createEvent("c", 1, null, 25, 30));
-        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
-        addRecord(0, createEvent("d", 1, null, 25, 31));
-
-        assertThat(loadRecords()).contains(RESTART_ERROR);
-        assertThat(queryText("SELECT id FROM always")).isEqualTo("2");
-    }
-
-    /** The snapshot reads the row that the last transaction creates. */
-    @Test
-    void aBlockingReadThatIsAheadOfTheStreamShowsNoDeferrableKey() throws Exception {
-        createObjects("ahead", 1);
-        addRecord(0, createEvent("r", 1, "last", 20, 20));
-        addRecord(0, createEvent("c", 1, null, 25, 30));
-        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
-        addRecord(0, createEvent("d", 1, null, 25, 31));
-        addRecord(0, createEvent("c", 1, null, 35, 40));
-
-        assertThat(loadRecords()).isEqualTo("null");
-        assertThat(queryText("TABLE ahead")).isEqualTo("1 40");
-    }
-
-    /** A transaction moves another row to key 1, and then deletes the key's first row. */
-    @ParameterizedTest
-    @ValueSource(strings = {"last", "incremental"})
-    void aLaterReadHidesNoDeferrableKey(String snapshot) throws Exception {
-        createObjects("deferrable_" + snapshot, 1);
-        addRecord(0, createEvent("r", 1, "last", null, 10));
-        addRecord(0, createEvent("r", 1, snapshot, 20, 20));
-        addRecord(0, createEvent("c", 1, null, 25, 30));
-        records.getLast().headers().add("__debezium.oldkey", new byte[0]);
-        addRecord(0, createEvent("d", 1, null, 25, 31));
-
-        assertThat(loadRecords()).containsIgnoringCase("deferrable");
-        assertThat(queryText("TABLE " + name)).isEqualTo("1 30");
+        waitForStreaming();
+        assertThat(queryText("SELECT count(*) FROM " + name)).isEqualTo("2");
     }
 
     @Test
-    @ExpectedToFail(value = "the check does not compare the connectors' names", withExceptions = AssertionError.class)
-    void theSnapshotOfASecondConnectorIsNoError() throws Exception {
-        createObjects("two_connectors", 1);
-        for (int id = 1; id <= 2; id++) {
-            runId = "run-" + id;
-            ObjectNode read = createEvent("r", id, "last", null, 10 * id);
-            read.withObjectProperty("source").put("name", "connector-" + id);
-            addRecord(0, read);
-        }
-
-        assertThat(loadRecords()).isEqualTo("null");
-    }
-
-    /** The events are those of a blocking snapshot that was repeated. */
-    @Test
-    @ExpectedToFail(value = "only PostgreSQL's events have a sequence", withExceptions = AssertionError.class)
-    void aRestartedSnapshotOfMySqlIsReported() throws Exception {
-        createObjects("binlog", 1);
-        for (int id = 1; id <= 2; id++) {
-            runId = "run-" + id;
-            ObjectNode read = createEvent("r", id, "first", null, 0);
-            read.putObject("source")
-                    .put("snapshot", "first")
-                    .put("file", "bin.01")
-                    .put("pos", 100 * id);
-            addRecord(0, read);
-        }
-
-        assertThat(loadRecords()).contains(RESTART_ERROR);
-    }
-
-    /** Key 1 was deleted between the snapshots, and key 2 is created after the second. */
-    @Test
-    @ExpectedToFail(value = "the second snapshot has no event", withExceptions = AssertionError.class)
-    void aRestartedSnapshotOfAnEmptyTableIsReported() throws Exception {
-        createObjects("emptied", 1);
-        addRecord(0, createEvent("r", 1, "last", null, 10));
-        runId = "run-2";
-        addRecord(0, createEvent("c", 2, null, null, 20));
-
-        assertThat(loadRecords()).contains(RESTART_ERROR);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the events are those of a restarted snapshot", withExceptions = AssertionError.class)
     void aBlockingSnapshotInTheFirstTransactionAfterARestartIsNoError() throws Exception {
         createObjects("first_signal", 1);
         addRecord(0, createEvent("r", 1, "last", null, 10));
         runId = "run-2";
         addRecord(0, createEvent("r", 1, "last", null, 12));
-
         assertThat(loadRecords()).isEqualTo("null");
+        waitForStreaming();
+    }
+
+    /** Both snapshots have the events of a blocking snapshot with a filter. */
+    @ParameterizedTest
+    @CsvSource({"postgresql, keep, 1; 2", "mysql, delete, 2"})
+    void anAmbiguousSnapshotThatLacksKeysWaitsForADecision(String database, String decision, String expectedIds)
+            throws Exception {
+        createObjects("ambiguous_" + database, 1);
+        for (int id = 1; id <= 2; id++) {
+            runId = "run-" + id;
+            ObjectNode read = createEvent("r", id, "last", null, 10 * id);
+            if (database.equals("mysql")) {
+                read.putObject("source")
+                        .put("snapshot", "last")
+                        .put("file", "bin.01")
+                        .put("pos", 100 * id);
+            }
+            addRecord(0, read);
+        }
+        loadRecords();
+        waitUntilTrue("SELECT error LIKE '%ambiguous_snapshot%'" + getTaskClause());
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (ambiguous_snapshot = '" + decision + "')");
+        waitForStreaming();
+        assertThat(queryText("SELECT id FROM " + name + " ORDER BY id")).isEqualTo(expectedIds);
+    }
+
+    @Test
+    void aRepeatedSnapshotDeletesNoRowOfAnotherSource() throws Exception {
+        createObjects("fan_in", 1);
+        broker.createTopic("other_shard", 1);
+        cluster.execute("CREATE KAFKA SOURCE other_shard INTO fan_in WITH (brokers = '" + broker.getAddress()
+                + "', topic = 'other_shard')");
+        broker.sendValues("other_shard", 0, "{\"id\": 2}");
+        waitForRecords("other_shard", 1);
+        addRecord(0, createEvent("u", 1, null, 5, 10));
+        runId = "run-2";
+        addRecord(0, createEvent("r", 1, "last", null, 20));
+        loadRecords();
+        waitUntilTrue("SELECT error LIKE '%ambiguous_snapshot%'" + getTaskClause());
+        assertThat(queryText("SELECT count(*) FROM fan_in")).isEqualTo("2");
+    }
+
+    @Test
+    void aSecondConnectorStopsTheSource() throws Exception {
+        createObjects("two_connectors", 1);
+        for (int id = 1; id <= 2; id++) {
+            ObjectNode event = createEvent("c", id, null, 5, 10 * id);
+            event.withObjectProperty("source").put("name", "connector-" + id);
+            addRecord(0, event);
+        }
+        assertThat(loadRecords()).contains("second connector");
+    }
+
+    /** The table was emptied before the connector repeated its snapshot, which then had no event. */
+    @Test
+    void aChangeOfALaterRunAfterAnUnfinishedSnapshotStopsTheSource() throws Exception {
+        createObjects("abandoned", 1);
+        addRecord(0, createEvent("r", 1, "first", null, 10));
+        addRecord(0, createEvent("r", 2, "true", null, 10));
+        runId = "run-2";
+        addRecord(0, createEvent("c", 3, null, null, 20));
+        assertThat(loadRecords()).contains("without finishing its snapshot");
+        assertThat(readState()).isEqualTo("needs reload");
+    }
+
+    /** Key 1 was deleted between the snapshots, and key 2 is created after the second. */
+    @Test
+    @ExpectedToFail(value = "the second snapshot has no event", withExceptions = AssertionError.class)
+    void aRepeatedSnapshotOfAnEmptiedTableIsDetected() throws Exception {
+        createObjects("emptied", 1);
+        addRecord(0, createEvent("r", 1, "last", null, 10));
+        runId = "run-2";
+        addRecord(0, createEvent("c", 2, null, null, 20));
+        assertThat(loadRecords() + queryText("SELECT count(*) FROM emptied")).isNotEqualTo("null2");
+    }
+
+    private String readState() throws SQLException {
+        return queryText("SELECT state" + getTaskClause());
+    }
+
+    private void waitForStreaming() {
+        waitUntilTrue("SELECT state = 'streaming' AND error IS NULL" + getTaskClause());
+    }
+
+    private String getTaskClause() {
+        return " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
     }
 
     private void createObjects(String tableName, int partitionCount) throws Exception {
         name = tableName;
         broker.createTopic(name, partitionCount);
         cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, lsn bigint)");
-        createSource(name, ", format = 'debezium'");
+        createSource(name, ", format = 'debezium', checked = false");
     }
 
     private void restartTask() throws Exception {
@@ -258,7 +271,7 @@ class DebeziumSnapshotTest extends KafkaFixture {
 
     /** The clock advances with each record. */
     private long getCurrentMillis() {
-        return START_MILLIS + 10L * (recordCount + records.size());
+        return START_MILLIS + recordCount + records.size();
     }
 
     /** Sends the added records, and returns the source's error once it has loaded them or stopped. */
@@ -266,8 +279,7 @@ class DebeziumSnapshotTest extends KafkaFixture {
         broker.sendRecords(records.stream());
         recordCount += records.size();
         records.clear();
-        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
-        waitUntilTrue("SELECT error LIKE '%is unknown%' OR (lag = 0 AND record_count = " + recordCount + ")" + task);
-        return queryText("SELECT error" + task);
+        waitUntilTrue("SELECT error IS NOT NULL OR (lag = 0 AND record_count = " + recordCount + ")" + getTaskClause());
+        return queryText("SELECT error" + getTaskClause());
     }
 }

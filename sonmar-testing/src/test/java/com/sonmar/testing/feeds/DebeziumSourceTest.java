@@ -50,7 +50,7 @@ class DebeziumSourceTest extends KafkaFixture {
             int id = index % keyCount;
             int partition = id % (round + 1);
             return round == 3 && id % 5 == 0
-                    ? createRecord("grown", partition, index / 10, id, null)
+                    ? createRecord("grown", partition, index / 10, id, formatDelete(id, round))
                     : createChange("grown", partition, index / 10, id, round);
         }));
         setPaused("grown", false);
@@ -64,14 +64,14 @@ class DebeziumSourceTest extends KafkaFixture {
         createPausedSource("late", 2);
         broker.sendRecords(Stream.of(
                 createChange("late", 1, 20, 1, 2),
-                createRecord("late", 1, 20, 2, null),
+                createRecord("late", 1, 20, 2, formatDelete(2, 2)),
                 createChange("late", 1, 20, 3, 2),
                 createChange("late", 1, 20, 4, 1)));
         setPaused("late", false);
         waitForRecords("late", 4);
         setPaused("late", true);
         broker.sendRecords(Stream.of(
-                createRecord("late", 0, 10, 1, null),
+                createRecord("late", 0, 10, 1, formatDelete(1, 1)),
                 createChange("late", 0, 10, 2, 1),
                 createChange("late", 0, 10, 5, 1),
                 createChange("late", 0, 20, 3, 1),
@@ -88,12 +88,7 @@ class DebeziumSourceTest extends KafkaFixture {
         broker.sendRecords(IntStream.range(0, 20)
                 .boxed()
                 .flatMap(id -> Stream.of(
-                        createRecord(
-                                "tied",
-                                id % 2,
-                                0,
-                                id,
-                                "{\"op\": \"d\", \"before\": {\"id\": " + id + "}, \"ts_ns\": 1}"),
+                        createRecord("tied", id % 2, 0, id, formatDelete(id, 1)),
                         createRecord("tied", id % 2, 0, id, null),
                         createChange("tied", 1 - id % 2, 0, id, 2))));
         setPaused("tied", false);
@@ -117,6 +112,33 @@ class DebeziumSourceTest extends KafkaFixture {
                 .isEqualTo("0:3,1:3 6");
     }
 
+    @Test
+    void theSourceWaitsBeforeAnEventThatItCannotApply() throws Exception {
+        createPausedSource("widened", 1);
+        String wideEvent = "{\"op\": \"c\", \"after\": {\"id\": 2, \"note\": \"new\"}}";
+        broker.sendRecords(Stream.of(
+                createChange("widened", 0, 0, 1, 0),
+                createRecord("widened", 0, 0, 2, wideEvent),
+                createChange("widened", 0, 0, 3, 1)));
+        broker.sendValues("widened", 0, "{\"op\": \"t\"}");
+        setPaused("widened", false);
+        waitUntilTrue("SELECT error LIKE '%offset 0:1%note%' FROM sonmar.kafka_tasks WHERE source_name = 'widened'");
+        assertThat(queryText("SELECT id FROM widened")).isEqualTo("1");
+
+        cluster.execute("ALTER TABLE widened ADD COLUMN note text");
+        waitUntilTrue(
+                "SELECT error LIKE '%offset 0:3%truncated%' FROM sonmar.kafka_tasks WHERE source_name = 'widened'");
+        assertThat(queryText("SELECT id, note FROM widened ORDER BY id")).isEqualTo("1 null; 2 new; 3 null");
+
+        cluster.execute("ALTER KAFKA SOURCE widened SET (rejected_events = 'skip')");
+        waitForRecords("widened", 4);
+        assertThat(queryText("SELECT kafka_offset FROM widened_errors")).isEqualTo("3");
+    }
+
+    private static String formatDelete(int id, int lsn) {
+        return "{\"op\": \"d\", \"before\": {\"id\": %d}, \"source\": {\"lsn\": %d}}".formatted(id, lsn);
+    }
+
     private static void deleteRowWhilePaused(String name) throws Exception {
         createPausedSource(name, 1);
         broker.sendRecords(Stream.of(createChange(name, 0, 0, 1, 0)));
@@ -131,7 +153,7 @@ class DebeziumSourceTest extends KafkaFixture {
     private static void createPausedSource(String name, int partitionCount) throws Exception {
         broker.createTopic(name, partitionCount);
         cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, version bigint)");
-        createSource(name, ", format = 'debezium', paused = true");
+        createSource(name, ", format = 'debezium', checked = false, paused = true");
     }
 
     private static void setPaused(String name, boolean isPaused) throws SQLException {
@@ -141,8 +163,8 @@ class DebeziumSourceTest extends KafkaFixture {
     /** The padding gives the event the size of one with a schema. */
     private static ProducerRecord<String, String> createChange(
             String topic, int partition, int millis, int id, int version) {
-        String event =
-                "{\"op\": \"u\", \"after\": {\"id\": %d, \"version\": %d}, \"ts_ns\": %2$d}".formatted(id, version);
+        String event = "{\"op\": \"u\", \"after\": {\"id\": %d, \"version\": %d}, \"source\": {\"lsn\": %2$d}}"
+                .formatted(id, version);
         return createRecord(topic, partition, millis, id, event + " ".repeat(2000));
     }
 

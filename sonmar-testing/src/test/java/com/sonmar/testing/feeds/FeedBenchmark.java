@@ -54,7 +54,7 @@ class FeedBenchmark extends KafkaFixture {
         broker.sendRecords(IntStream.range(0, eventCount)
                 .mapToObj(id -> new ProducerRecord<>(table, id % 4, null, formatter.apply(id))));
         measureLoad(format, table, eventCount, () -> {
-            createSource(table, ", format = " + format);
+            createSource(table, format.equals("debezium") ? ", format = debezium, checked = false" : "");
             waitForRecords(table, eventCount);
         });
         cluster.execute("DROP KAFKA SOURCE " + table, "DROP TABLE " + table);

@@ -33,7 +33,7 @@ class FeedCrashTest extends KafkaFixture {
                 "CREATE TABLE posts (id bigint) WITH (bucket_key = 'id')",
                 "CREATE TABLE orders (id bigint PRIMARY KEY, version bigint)");
         createSource("clicks", "");
-        createSource("orders", ", format = 'debezium'");
+        createSource("orders", ", format = 'debezium', checked = false");
         LocalCluster nodes = cluster.getProcesses();
         FutureTask<Long> load = new FutureTask<>(this::sendEvents);
         Thread.ofPlatform().daemon().start(load);

@@ -45,18 +45,19 @@ class KafkaMemoryTest extends KafkaFixture {
         long startMillis = System.currentTimeMillis();
         try (var producer = broker.createProducer(Map.of("max.request.size", 8 << 20))) {
             for (int version = 0; version < 2 * partitionCount; version++) {
-                String event = "{\"op\": \"c\", \"after\": {\"id\": %d, \"version\": %d, \"note\": \"%s\"}}"
-                        .formatted(
-                                version % 200,
-                                version,
-                                "x".repeat(version < partitionCount ? firstNoteLength : 6_000_000));
+                String event =
+                        "{\"op\": \"c\", \"after\": {\"id\": %d, \"version\": %d, \"note\": \"%s\"}, \"source\": {\"lsn\": %2$d}}"
+                                .formatted(
+                                        version % 200,
+                                        version,
+                                        "x".repeat(version < partitionCount ? firstNoteLength : 6_000_000));
                 String key = "{\"id\": " + version % 200 + "}";
                 producer.send(new ProducerRecord<>(name, version % partitionCount, startMillis + version, key, event))
                         .get();
             }
         }
         cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, version bigint)");
-        createSource(name, ", format = 'debezium', unknown_fields = 'ignore'");
+        createSource(name, ", format = 'debezium', checked = false, unknown_fields = 'ignore'");
 
         for (int count = 32; count <= 2 * partitionCount; count += 32) {
             waitUntilTrue("SELECT count(*) > 0 FROM " + name + " WHERE version >= " + (count - 1));
@@ -73,7 +74,7 @@ class KafkaMemoryTest extends KafkaFixture {
         int recordCount = 100_000;
         broker.createTopic("orders", 1);
         cluster.execute("CREATE TABLE orders (id bigint PRIMARY KEY)");
-        createSource("orders", ", format = 'debezium', unknown_fields = 'ignore'");
+        createSource("orders", ", format = 'debezium', checked = false, unknown_fields = 'ignore'");
         broker.sendValues("orders", 0, "{\"op\": \"c\", \"after\": {\"id\": 0}}");
         waitForRecords("orders", 1);
         broker.addPartitions("orders", partitionCount);
@@ -82,8 +83,8 @@ class KafkaMemoryTest extends KafkaFixture {
             producer.initTransactions();
             producer.beginTransaction();
             for (int id = 1; id < recordCount; id++) {
-                String event =
-                        "{\"op\": \"c\", \"after\": {\"id\": %d, \"note\": \"%s\"}}".formatted(id, "x".repeat(3000));
+                String event = "{\"op\": \"c\", \"after\": {\"id\": %d, \"note\": \"%s\"}, \"source\": {\"lsn\": %1$d}}"
+                        .formatted(id, "x".repeat(3000));
                 var _ = producer.send(new ProducerRecord<>(
                         "orders", id % partitionCount, startMillis + id, "{\"id\": " + id + "}", event));
             }
@@ -105,7 +106,7 @@ class KafkaMemoryTest extends KafkaFixture {
             }
         }
         cluster.execute("CREATE TABLE samples (id bigint PRIMARY KEY, levels jsonb)");
-        createSource("samples", ", format = 'debezium'");
+        createSource("samples", ", format = 'debezium', checked = false, rejected_events = 'skip'");
 
         waitForRecords("samples", 2);
         assertThat(queryText("SELECT id FROM samples")).isEqualTo("1000000");

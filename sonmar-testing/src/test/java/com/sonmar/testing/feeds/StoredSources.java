@@ -9,6 +9,7 @@ import com.sonmar.common.settings.Settings;
 import com.sonmar.kafka.TaskProgress;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
@@ -84,14 +85,9 @@ final class StoredSources {
 
     /** Makes a new paused source a Debezium source with two tasks, each with a pending batch of offset 1 of its partition. */
     static void writeTwoDebeziumTasks(String metadataAddress, String name) {
-        Settings settings = new Settings(Map.of(MetadataSettings.SERVERS.key(), metadataAddress));
-        try (NettyTransport transport = new NettyTransport(settings);
-                ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("test", settings, transport)) {
-            Catalog catalog = metadata.getCatalogStore().readLatest();
+        callWithMetadata(metadataAddress, metadata -> {
+            Catalog catalog = setDebeziumFormat(metadata, name);
             KafkaSource source = getSource(catalog, name);
-            Map<String, String> options = new HashMap<>(source.options());
-            options.put("format", "debezium");
-            metadata.getCatalogStore().editCatalog(_ -> List.of(CatalogEdit.forObject(source.withOptions(options))));
             for (int task = 0; task < 2; task++) {
                 Map<String, Object> batch = Map.of(
                         "startOffsets", Map.of(task, 1),
@@ -113,7 +109,35 @@ final class StoredSources {
                 assertThat(metadata.getRegisterStore().compareAndSet(source.streamName() + "-" + task, 0, progress))
                         .isTrue();
             }
-        }
+            return null;
+        });
+    }
+
+    /** Makes a new paused source a Debezium source of format version 2, whose one task also has {@code extraFields}. */
+    static void writeDebeziumTask(String metadataAddress, String name, Map<String, Object> extraFields) {
+        Map<String, Object> progress = new HashMap<>(extraFields);
+        progress.putAll(Map.of(
+                "formatVersion",
+                2,
+                "offsets",
+                Map.of(0, 0),
+                "leaderEpochs",
+                Map.of(),
+                "columns",
+                Map.of("snapshotIds", List.of())));
+        callWithMetadata(metadataAddress, metadata -> setDebeziumFormat(metadata, name));
+        assertThat(StoredSources.<Boolean>callWithRegister(
+                        metadataAddress, name, (registers, register) -> registers.compareAndSet(register, 0, progress)))
+                .isTrue();
+    }
+
+    private static Catalog setDebeziumFormat(MetadataClient metadata, String name) {
+        return metadata.getCatalogStore().editCatalog(catalog -> {
+            KafkaSource source = getSource(catalog, name);
+            Map<String, String> options = new HashMap<>(source.options());
+            options.put("format", "debezium");
+            return List.of(CatalogEdit.forObject(source.withOptions(options)));
+        });
     }
 
     private static <T> T callWithRegister(

@@ -1,0 +1,50 @@
+# Debezium fails closed
+
+## Problem
+
+Five known issues stored NULL or kept a deleted row with no error. Three classes (`DuplicateKeyCheck`, `ColumnHistory`, `SnapshotRestartCheck`) guessed at
+their causes from the events, each with false reports and blind spots, and the source continued after a finding. A rejected event also left its row stale
+while `lag` was 0. Eleven expected-failure tests showed pairs of histories with identical events, so no further heuristic could help.
+
+## Decisions
+
+| Cause | Rule | What it removed |
+| --- | --- | --- |
+| Settings and table definitions that no event shows | Read them: Connect's REST API and PostgreSQL's catalog, at `CREATE` and every minute | Three known issues; `DuplicateKeyCheck` and `ColumnHistory` |
+| Deletes between two initial snapshots | Load the second as a generation | `SnapshotRestartCheck`, with its two false reports |
+| A tombstone or a tie ordered by a timestamp | Only positions order changes across partitions; otherwise stop | Two known issues |
+| An event that cannot be applied | Stop before it, and retry | Stale rows behind `rejected_count` |
+
+`AmbiguousNulls` and `ToastPlaceholders` stay. They are proofs, not guesses, and a topic has events from before the settings were corrected.
+
+## Finding the keys that a snapshot lacks
+
+| Option | Why not |
+| --- | --- |
+| `TRUNCATE` at the snapshot's start | The table is incomplete for the whole load, and a filtered snapshot destroys it. |
+| A generation column in each row | It changes the table's schema, and Iceberg readers see it. |
+| Keep the snapshot's keys, or read them from Kafka again | Memory grows with the table, and retention may have removed them. |
+| A saved cut at the start | It pins files for hours, and a restore can drop it. |
+| **Each bucket's highest `_offset` at the start** | Two scans, and up to 9 bytes for each bucket in the task's progress while the snapshot loads |
+
+Every write of a key gives it a higher `_offset`, and tiering keeps it. So the rows below the stored ends are those that nothing has written since. Deleting them
+is idempotent, and too early is harmless: a late read writes its row again.
+
+## Wrong guesses
+
+- **Every snapshot with a new position is complete.** A blocking snapshot may have a filter, and then deleting would lose valid rows. In Debezium's source, a blocking snapshot
+  reuses the stream's offset, so for PostgreSQL it lacks a previous commit only within the connector's first transaction. That leaves one ambiguous case, and all repeated snapshots of other
+  databases. Those stop only if they really lack a key.
+- **A table's last read is marked.** The marker `first` wins over `last_in_data_collection`, so a first table with one row has no end. Ten idle seconds end it. Compaction can remove the last read too, so a streamed change also ends a snapshot.
+- **Between a read and a change, the later one must win.** The stream has every change after a blocking or incremental snapshot's position, so the change is always safe. That removed the need for clocks there.
+
+## Rejected
+
+- An option to order by timestamps. It would keep most of the old comparison, for events that real connectors do not send.
+- Stopping when Connect or the database does not answer the repeated check. A source would depend on two more services, for a setting that rarely changes.
+- Applying `TRUNCATE` as an empty generation. A replayed one, and its order across partitions, need rules of their own.
+
+## What remains
+
+A repeated snapshot of a table that was emptied has no event. The check refuses the modes that repeat snapshots by themselves, and the source stops if its own snapshot was unfinished. After a reset of
+the connector's offsets, or a crash during another table's snapshot, the topic is identical to that of a restart.

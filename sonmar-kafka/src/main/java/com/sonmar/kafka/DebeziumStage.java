@@ -1,0 +1,137 @@
+package com.sonmar.kafka;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.kafka.debezium.apply.GenerationScanner;
+import com.sonmar.kafka.debezium.apply.SnapshotState;
+import com.sonmar.kafka.debezium.apply.SnapshotTracker;
+import com.sonmar.kafka.debezium.check.UpstreamCheck;
+import com.sonmar.kafka.debezium.decode.RowChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** The steps that a Debezium source adds to one attempt of its task: it orders a batch's changes, and loads snapshots as generations. */
+final class DebeziumStage {
+    /** After this time without a record, no further read follows the first one of a snapshot. */
+    private static final Duration SNAPSHOT_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final TaskId task;
+    private final TaskServices services;
+    private final TaskReaders readers;
+    private final SnapshotTracker tracker;
+    private final GenerationScanner scanner;
+    private long lastRecordNanos = System.nanoTime();
+
+    /** The rows of a batch, and the state after it. */
+    record Result(DecodedBatch batch, SnapshotState snapshots) {}
+
+    DebeziumStage(TaskId task, TaskServices services, TaskReaders readers) {
+        this.task = task;
+        this.services = services;
+        this.readers = readers;
+        tracker = new SnapshotTracker(readers.inspector(), readers.guard()::isCompacted);
+        scanner = new GenerationScanner(
+                services.cuts(), services.queries(), task.source().tableId());
+    }
+
+    /**
+     * Decodes the first of {@code records}, and moves the others back to the reader. Throws if the first record is rejected, unless the
+     * source skips such events.
+     *
+     * @param waitForAppend returns once the table has all earlier batches
+     */
+    Result decodeRecords(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            TaskProgress progress,
+            BatchLayout layout,
+            Runnable waitForAppend) {
+        lastRecordNanos = System.nanoTime();
+        List<RowChange> changes = RowChange.describeRecords(records, layout.table());
+        Supplier<List<Long>> readBucketEnds = Suppliers.memoize(() -> {
+            waitForAppend.run();
+            return scanner.readBucketEnds();
+        });
+        while (true) {
+            var step = tracker.addChanges(
+                    progress.snapshots(), changes.subList(0, records.size()), getPartitionCount(), readBucketEnds);
+            readers.partitions().truncateBatch(records, step.changeCount());
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
+                    readers.filter()
+                            .filterRecords(
+                                    records, changes.subList(0, records.size()), progress.offsets(), layout.table()),
+                    layout,
+                    readers.options());
+            if (batch != null
+                    && (batch.rejections().isEmpty() || readers.options().skipsRejectedEvents())) {
+                return new Result(batch, step.state());
+            }
+            readers.filter().clearHistory();
+            readers.partitions()
+                    .truncateBatch(records, batch == null ? records.size() / 2 : countAcceptedRecords(records, batch));
+        }
+    }
+
+    SnapshotState endIdleSnapshot(SnapshotState state) {
+        return System.nanoTime() - lastRecordNanos > SNAPSHOT_IDLE_TIMEOUT.toNanos()
+                ? tracker.endIdleSnapshot(state, getPartitionCount())
+                : state;
+    }
+
+    /** Passes on deletes of the rows that the ended {@code generation} lacks. Throws if they may be rows that the database still has. */
+    void deleteEarlierRows(SnapshotState.Generation generation, BiConsumer<TableDefinition, InputRows> appendDeletes) {
+        if (readers.options().keepsRowsAfterSnapshot() && !isAuthoritative(generation)) {
+            return;
+        }
+        Supplier<Boolean> mayDelete =
+                Suppliers.memoize(() -> readers.options().deletesRowsAfterSnapshot() || isAuthoritative(generation));
+        scanner.scanEarlierRows(generation.bucketEnds(), BatchAppender.MAX_BATCH_BYTES, (table, deletes) -> {
+            if (!mayDelete.get()) {
+                throw new AmbiguousSnapshotException();
+            }
+            appendDeletes.accept(table, deletes);
+        });
+    }
+
+    /** Returns whether the snapshot has every row that the table should have. */
+    private boolean isAuthoritative(SnapshotState.Generation generation) {
+        long sourceCount = services.catalogs().getCached().getKafkaSources().stream()
+                .filter(source -> source.tableId() == task.source().tableId())
+                .count();
+        return sourceCount == 1
+                && (generation.isInitial()
+                        || new UpstreamCheck(readers.options(), services.secrets()).excludesBlockingSnapshots());
+    }
+
+    private int getPartitionCount() {
+        return readers.partitions().getPartitionCount();
+    }
+
+    /** Returns the number of {@code records} before the first rejected one, or throws if that is 0. */
+    private static int countAcceptedRecords(List<ConsumerRecord<byte[], byte[]>> records, DecodedBatch batch) {
+        int count = Iterables.indexOf(records, batch.rejections()::containsKey);
+        if (count == 0) {
+            var record = records.getFirst();
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "cannot apply the event at offset %d:%d: %s",
+                    record.partition(), record.offset(), batch.rejections().get(record));
+        }
+        return count;
+    }
+
+    /** Each attempt would scan the table again, so the task waits for an ALTER. */
+    static final class AmbiguousSnapshotException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        AmbiguousSnapshotException() {
+            super(
+                    "a repeated snapshot lacks rows of the table, but it may be a filtered blocking snapshot, or the rows may be another source's;"
+                            + " set option ambiguous_snapshot to delete or keep");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package com.sonmar.kafka.debezium.check;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.debezium.decode.DebeziumEvents;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds, in PostgreSQL's catalog, what the events of a table would omit. */
+record SourceTableCheck(Connection connection, ConnectorConfig connector, String tableName) {
+    private static final String TABLE_QUERY = """
+            SELECT c.oid::bigint AS id,
+              EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND condeferrable) AS is_deferrable,
+              bool_and(leaf.relreplident = 'f') AS has_full_identity,
+              bool_and(leaf.relreplident IN ('f', 'd')) AS logs_primary_key,
+              bool_or(leaf.reltoastrelid <> 0) AS has_toast
+            FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+              LEFT JOIN pg_class leaf ON leaf.relkind = 'r' AND leaf.oid IN (SELECT c.oid UNION SELECT relid FROM pg_partition_tree(c.oid))
+            WHERE n.nspname || '.' || c.relname = ? AND c.relkind IN ('r', 'p') GROUP BY c.oid""";
+
+    /** A domain has the base type's {@code typelem} only in that type's row. */
+    private static final String COLUMN_QUERY = """
+            SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS type, a.attgenerated <> '' AS is_generated,
+              a.attstorage <> 'p' AS is_toastable, greatest(a.attndims, t.typndims) AS dimension_count, element.typname AS element_type,
+              EXISTS (SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'p' AND a.attnum = ANY (conkey)) AS is_key
+            FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid LEFT JOIN pg_type base ON base.oid = t.typbasetype
+              LEFT JOIN pg_type element ON t.typcategory = 'A' AND element.oid = coalesce(base.typelem, t.typelem)
+            WHERE a.attrelid = ?::bigint::oid AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum""";
+
+    /** Row filters and column lists exist from PostgreSQL 15, hence {@code to_jsonb}. */
+    private static final String PUBLICATION_QUERY = """
+            SELECT p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate AND to_jsonb(t) ->> 'rowfilter' IS NULL
+              AND NOT EXISTS (SELECT FROM pg_publication_rel r WHERE r.prpubid = p.oid AND r.prrelid = ?::bigint::oid AND to_jsonb(r) ->> 'prattrs' IS NOT NULL)
+            FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
+            WHERE p.pubname = ? AND t.schemaname || '.' || t.tablename = ?""";
+
+    /** Debezium omits an array of these, or sends NULL for it. */
+    private static final Set<String> UNSENT_ELEMENT_TYPES =
+            Set.of("bit", "interval", "money", "name", "point", "refcursor", "varbit", "xml");
+
+    /** Returns what must change so that the events have the key and the values of {@code target}. */
+    List<String> listProblems(TableDefinition target) throws SQLException {
+        String databaseName = connection.getCatalog();
+        if (!connector.findDatabaseName().orElse(databaseName).equals(databaseName)) {
+            return List.of("set option database_url to the connector's database.dbname");
+        }
+        List<String> problems = new ArrayList<>();
+        try (PreparedStatement query = prepareQuery(TABLE_QUERY, tableName);
+                ResultSet table = query.executeQuery()) {
+            if (!table.next()) {
+                return List.of("set option source_table, because the database has no table " + tableName);
+            }
+            if (table.getBoolean("is_deferrable")) {
+                problems.add("make the primary key of " + tableName + " NOT DEFERRABLE");
+            }
+            boolean hasToastableColumn = checkColumns(table.getLong("id"), target, problems);
+            if (!table.getBoolean("logs_primary_key")
+                    || (hasToastableColumn
+                            && table.getBoolean("has_toast")
+                            && !table.getBoolean("has_full_identity"))) {
+                problems.add("set REPLICA IDENTITY FULL on " + tableName + " and on any partitions of it");
+            }
+            checkPublication(table.getLong("id"), problems);
+        }
+        return problems;
+    }
+
+    /** Returns whether an update can omit a column of {@code target} because it is large and unchanged. */
+    private boolean checkColumns(long tableId, TableDefinition target, List<String> problems) throws SQLException {
+        DebeziumEvents events = new DebeziumEvents(target);
+        List<String> keyNames = new ArrayList<>();
+        boolean hasToastableColumn = false;
+        try (PreparedStatement query = prepareQuery(COLUMN_QUERY, tableId);
+                ResultSet columns = query.executeQuery()) {
+            while (columns.next()) {
+                String name = columns.getString("name");
+                if (columns.getBoolean("is_key")) {
+                    keyNames.add(name);
+                }
+                if (events.findColumn(name) instanceof Column column) {
+                    hasToastableColumn |= columns.getBoolean("is_toastable");
+                    findOmissionReason(columns)
+                            .ifPresent(reason -> problems.add("drop column \"%s\" from table \"%s\", because %s"
+                                    .formatted(column.name(), target.name(), reason)));
+                }
+            }
+        }
+        if (!events.isPrimaryKey(keyNames)) {
+            problems.add("give table \"%s\" the primary key of %s, which is %s"
+                    .formatted(target.name(), tableName, keyNames));
+        }
+        return hasToastableColumn;
+    }
+
+    private Optional<String> findOmissionReason(ResultSet column) throws SQLException {
+        if (column.getBoolean("is_generated")) {
+            return Optional.of("PostgreSQL does not stream a generated column");
+        }
+        if (column.getInt("dimension_count") > 1) {
+            return Optional.of("Debezium cannot send a multidimensional array");
+        }
+        if (column.getString("element_type") instanceof String element && UNSENT_ELEMENT_TYPES.contains(element)) {
+            return Optional.of("Debezium cannot send its type " + column.getString("type"));
+        }
+        return connector
+                .findOmittingSetting(tableName + "." + column.getString("name"))
+                .map(setting -> "the connector's " + setting + " omits it");
+    }
+
+    private void checkPublication(long tableId, List<String> problems) throws SQLException {
+        try (PreparedStatement query =
+                        prepareQuery(PUBLICATION_QUERY, tableId, connector.getPublicationName(), tableName);
+                ResultSet publication = query.executeQuery()) {
+            if (!publication.next() || !publication.getBoolean(1)) {
+                problems.add("let publication %s publish all operations, rows and columns of %s"
+                        .formatted(connector.getPublicationName(), tableName));
+            }
+        }
+    }
+
+    private PreparedStatement prepareQuery(String sql, Object... parameters) throws SQLException {
+        PreparedStatement query = connection.prepareStatement(sql);
+        for (int index = 0; index < parameters.length; index++) {
+            query.setObject(index + 1, parameters[index]);
+        }
+        return query;
+    }
+}

@@ -1,0 +1,44 @@
+package com.sonmar.kafka.debezium.check;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.client.SourceStoppedException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repeats an {@link UpstreamCheck} beside a running task, which does not wait for the connector or the database. */
+public final class UpstreamMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(UpstreamMonitor.class);
+    private static final Duration INTERVAL = Duration.ofMinutes(1);
+
+    private final UpstreamCheck check;
+    private long startNanos = System.nanoTime() - INTERVAL.toNanos();
+    private volatile @Nullable String problems;
+
+    public UpstreamMonitor(UpstreamCheck check) {
+        this.check = check;
+    }
+
+    /** Throws if a check has found a problem, and starts the next one if it is due. */
+    public void pollCheck(Supplier<TableDefinition> getTable) {
+        if (problems instanceof String found) {
+            throw SourceStoppedException.requireReload("%s", found);
+        }
+        if (check.options().isChecked() && System.nanoTime() - startNanos >= INTERVAL.toNanos()) {
+            startNanos = System.nanoTime();
+            TableDefinition table = getTable.get();
+            Thread.ofPlatform().name("kafka-check").daemon().start(() -> runCheck(table));
+        }
+    }
+
+    private void runCheck(TableDefinition table) {
+        try {
+            check.findProblems(table).ifPresent(found -> problems = found);
+        } catch (SonmarException e) {
+            LOGGER.warn("Cannot check the source of {}: {}", check.options(), e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package com.sonmar.kafka.debezium.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.kafka.client.ClientSecrets;
+import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.testsupport.PostgresOracle;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks tables of a real PostgreSQL, and the settings that a mock of Kafka Connect's REST API returns. */
+class UpstreamCheckTest {
+    private static final String SECRET = "Basic c2VjcmV0";
+    private static final TableDefinition TABLE = new TableDefinition(
+            1,
+            "copy",
+            List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "note", DataType.TEXT, true)),
+            List.of(0),
+            4,
+            List.of(0),
+            null);
+    private static final String SETTINGS = """
+            connector.class=io.debezium.connector.postgresql.PostgresConnector
+            plugin.name=pgoutput
+            topic.prefix=shop
+            database.dbname=postgres
+            database.password=connector-secret
+            key.converter=org.apache.kafka.connect.json.JsonConverter
+            value.converter=org.apache.kafka.connect.json.JsonConverter
+            value.converter.replace.null.with.default=false
+            decimal.handling.mode=string
+            include.unknown.datatypes=true
+            skipped.operations=none
+            event.converting.failure.handling.mode=fail
+            """;
+
+    private static PostgresOracle postgres;
+    private static HttpServer connect;
+    private static volatile byte[] response;
+
+    @TempDir
+    static Path secretDirectory;
+
+    @BeforeAll
+    static void startServers() throws IOException {
+        postgres = PostgresOracle.start();
+        Files.writeString(secretDirectory.resolve("connect"), SECRET + "\n");
+        connect = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        connect.createContext("/connectors/shop/config", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(
+                        SECRET.equals(exchange.getRequestHeaders().getFirst("Authorization")) ? 200 : 401, 0);
+                exchange.getResponseBody().write(response);
+            }
+        });
+        connect.start();
+    }
+
+    @AfterAll
+    static void stopServers() {
+        connect.stop(0);
+        postgres.close();
+    }
+
+    @BeforeEach
+    void createSourceTable() throws Exception {
+        executeSql("""
+                DROP SCHEMA public CASCADE; CREATE SCHEMA public; DROP PUBLICATION IF EXISTS dbz_publication;
+                CREATE TABLE orders (id bigint PRIMARY KEY, note text, unused interval[]); ALTER TABLE orders REPLICA IDENTITY FULL;
+                CREATE PUBLICATION dbz_publication FOR TABLE orders""");
+        setSettings("");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            value.converter.replace.null.with.default=true | value.converter.replace.null.with.default=false
+            include.unknown.datatypes=false                | include.unknown.datatypes=true
+            decimal.handling.mode=double                   | decimal.handling.mode=string
+            skipped.operations=t                           | skipped.operations=none
+            snapshot.mode=always                           | snapshot.mode=initial
+            key.converter=                                 | key.converter=org.apache.kafka.connect.json.JsonConverter
+            snapshot.select.statement.overrides=a.b        | remove the connector's snapshot.select.statement.overrides
+            transforms=unwrap                              | transform "unwrap"
+            column.exclude.list=public.orders.no.*         | column "note"
+            column.include.list=public.orders.id           | column "note"
+            database.dbname=other                          | database_url
+            topic.prefix=other                             | source_table
+            publication.name=other                         | publication other
+            """)
+    void aSettingThatLosesChangesIsNamed(String setting, String expectedProblem) throws Exception {
+        setSettings(setting);
+        assertThat(findProblems(Map.of())).contains(expectedProblem).doesNotContain(";", "connector-secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ALTER TABLE orders DROP note, ADD note text GENERATED ALWAYS AS ('a') STORED | "note" from table "copy", because PostgreSQL does not stream
+            ALTER TABLE orders ALTER note TYPE interval[] USING NULL                      | "note" from table "copy", because Debezium cannot send its type interval[]
+            ALTER TABLE orders ALTER note TYPE money[] USING NULL                         | money[]
+            ALTER TABLE orders ALTER note TYPE bit(1)[] USING NULL                        | bit(1)[]
+            CREATE DOMAIN masks varbit[]; ALTER TABLE orders ALTER note TYPE masks USING NULL | masks
+            ALTER TABLE orders ALTER note TYPE integer[][] USING NULL                     | multidimensional
+            ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (id) DEFERRABLE | NOT DEFERRABLE
+            ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (id, note)    | primary key of public.orders, which is [id, note]
+            ALTER TABLE orders REPLICA IDENTITY DEFAULT                                   | REPLICA IDENTITY FULL
+            ALTER PUBLICATION dbz_publication SET (publish = 'insert, update')            | publication
+            ALTER PUBLICATION dbz_publication SET TABLE orders WHERE (id > 0)             | publication
+            ALTER PUBLICATION dbz_publication SET TABLE orders (id)                       | publication
+            DROP TABLE orders                                                             | no table public.orders
+            """)
+    void aTableThatLosesChangesIsNamed(String sql, String expectedProblem) throws Exception {
+        executeSql(sql);
+        assertThat(findProblems(Map.of())).contains(expectedProblem).doesNotContain(";");
+    }
+
+    @Test
+    void aTableWithoutLargeColumnsNeedsNoFullIdentity() throws Exception {
+        assertThat(findProblems(Map.of())).isEmpty();
+        executeSql("ALTER TABLE orders REPLICA IDENTITY DEFAULT, ALTER note TYPE integer USING NULL");
+        assertThat(findProblems(Map.of())).isEmpty();
+    }
+
+    @Test
+    void eachPartitionNeedsTheReplicaIdentity() throws Exception {
+        executeSql("""
+                CREATE TABLE parts (id bigint PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT;
+                ALTER PUBLICATION dbz_publication SET TABLE parts; ALTER PUBLICATION dbz_publication SET (publish_via_partition_root = true)""");
+        assertThat(findProblems(Map.of("source_table", "public.parts"))).contains("REPLICA IDENTITY FULL");
+        executeSql("ALTER TABLE part REPLICA IDENTITY FULL");
+        assertThat(findProblems(Map.of("source_table", "public.parts"))).isEmpty();
+    }
+
+    @Test
+    void signalsAllowBlockingSnapshots() throws Exception {
+        assertThat(createCheck(Map.of()).excludesBlockingSnapshots()).isTrue();
+        for (String setting :
+                List.of("signal.data.collection=public.signals", "signal.enabled.channels=source, kafka")) {
+            setSettings(setting);
+            assertThat(createCheck(Map.of()).excludesBlockingSnapshots()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "connector_url, http://admin:hunter2@127.0.0.1:1/connectors/shop",
+        "connector_authorization, Basic hunter2",
+        "database_url, jdbc:postgresql://127.0.0.1:1/shop?user=reader&password=hunter2",
+        "database_url, jdbc:postgresql://reader:hunter2@127.0.0.1:1/shop?user=reader",
+        "database_password, hunter2"
+    })
+    void aLiteralCredentialIsRefusedAndNotQuoted(String name, String value) {
+        assertThatThrownBy(() -> createCheck(Map.of(name, value)))
+                .hasMessageContaining(name)
+                .hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void aFailedRequestQuotesNoSecret() throws Exception {
+        Files.writeString(secretDirectory.resolve("wrong"), "hunter2");
+        Files.writeString(secretDirectory.resolve("malformed"), "hunter2\nhunter2");
+        assertThatThrownBy(() -> findProblems(Map.of("connector_authorization", "${secret:wrong}")))
+                .hasMessageContaining("HTTP status 401")
+                .hasMessageNotContaining("connector-secret");
+        assertThatThrownBy(() -> findProblems(Map.of("connector_authorization", "${secret:malformed}")))
+                .hasMessageNotContaining("hunter2")
+                .hasNoCause();
+        response = "{\"database.password\": hunter2}".getBytes(StandardCharsets.UTF_8);
+        assertThatThrownBy(() -> findProblems(Map.of()))
+                .hasMessageNotContaining("hunter2")
+                .hasNoCause();
+    }
+
+    private static String findProblems(Map<String, String> options) {
+        return createCheck(options).findProblems(TABLE).orElse("");
+    }
+
+    private static UpstreamCheck createCheck(Map<String, String> overrides) {
+        Map<String, String> options = new HashMap<>(Map.of(
+                "brokers", "127.0.0.1:1",
+                "topic", "shop.public.orders",
+                "format", "debezium",
+                "connector_url", "http://127.0.0.1:" + connect.getAddress().getPort() + "/connectors/shop",
+                "connector_authorization", "${secret:connect}",
+                "database_url", postgres.getJdbcUrl()));
+        options.putAll(overrides);
+        return new UpstreamCheck(new SourceOptions(options), new ClientSecrets(secretDirectory.toString()));
+    }
+
+    private static void setSettings(String override) throws IOException {
+        Properties settings = new Properties();
+        settings.load(new StringReader(SETTINGS + override));
+        response = new ObjectMapper().writeValueAsBytes(settings);
+    }
+
+    private static void executeSql(String sql) throws SQLException {
+        try (Connection connection = postgres.connect()) {
+            connection.createStatement().execute(sql);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.testsupport.PostgresOracle;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A Debezium source checks its connector, here a mock of Kafka Connect's REST API, and its table in a real PostgreSQL. */
+class DebeziumCheckTest extends KafkaFixture {
+    private static final String SETTINGS = """
+            {"connector.class": "io.debezium.connector.postgresql.PostgresConnector", "plugin.name": "pgoutput", "database.dbname": "postgres",
+             "key.converter": "org.apache.kafka.connect.json.JsonConverter", "value.converter": "org.apache.kafka.connect.json.JsonConverter",
+             "value.converter.replace.null.with.default": "false", "decimal.handling.mode": "string", "include.unknown.datatypes": "true",
+             "skipped.operations": "none", "event.converting.failure.handling.mode": "fail", "database.password": "connector-secret"}""";
+
+    private static PostgresOracle postgres;
+    private static HttpServer connect;
+
+    @BeforeAll
+    static void startUpstream() throws Exception {
+        postgres = PostgresOracle.start();
+        executeUpstream("CREATE PUBLICATION dbz_publication FOR ALL TABLES");
+        Files.writeString(secretDirectory.resolve("database"), "database-secret");
+        connect = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        connect.createContext("/connectors/shop/config", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(SETTINGS.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        connect.start();
+    }
+
+    @AfterAll
+    static void stopUpstream() {
+        connect.stop(0);
+        postgres.close();
+    }
+
+    @Test
+    void aSourceIsCreatedOnlyIfItsEventsReproduceTheTable() throws Exception {
+        createTables("totals", "id bigint PRIMARY KEY DEFERRABLE, total bigint GENERATED ALWAYS AS (2 * id) STORED");
+        assertThatThrownBy(() -> createSource("totals", ", format = 'debezium'"))
+                .hasMessageContainingAll("connector_url", "checked = false");
+        assertThatThrownBy(() -> createSource("totals", ", format = 'debezium', " + formatCheckOptions("totals")))
+                .hasMessageContainingAll("NOT DEFERRABLE", "\"total\"", "generated");
+        executeUpstream(
+                "ALTER TABLE totals DROP CONSTRAINT totals_pkey, ADD PRIMARY KEY (id), ALTER total DROP EXPRESSION");
+        createSource("totals", ", format = 'debezium', " + formatCheckOptions("totals"));
+        assertThat(readStatus("totals")).isEqualTo("t streaming");
+        assertThat(readGatewayLogs()).doesNotContain("connector-secret", "database-secret");
+    }
+
+    @Test
+    void aSourceStopsIfItsTableChangesLater() throws Exception {
+        createTables("altered", "id bigint PRIMARY KEY, total bigint");
+        createSource("altered", ", format = 'debezium', paused = true, " + formatCheckOptions("altered"));
+        executeUpstream("ALTER TABLE altered ALTER total TYPE money[] USING NULL");
+        assertStaysStopped("altered", "money[]");
+        assertThat(readStatus("altered")).isEqualTo("t needs reload");
+    }
+
+    @Test
+    void aStoredSourceRunsUncheckedUntilItGetsTheAddresses() throws Exception {
+        createTables("stored", "id bigint PRIMARY KEY, total bigint");
+        createSource("stored", ", paused = true");
+        StoredSources.writeDebeziumTask(queryText("SHOW sonmar.metadata_address"), "stored", Map.of());
+        broker.sendValues("stored", 0, "{\"op\": \"c\", \"after\": {\"id\": 1}}");
+        cluster.execute("ALTER KAFKA SOURCE stored SET (paused = false)");
+        waitForRecords("stored", 1);
+        assertThat(readStatus("stored")).isEqualTo("f streaming");
+        cluster.execute("ALTER KAFKA SOURCE stored SET (" + formatCheckOptions("stored") + ")");
+        assertThat(readStatus("stored")).isEqualTo("t streaming");
+    }
+
+    @Test
+    void aStoredSourceThatHasReportedAFaultNeedsAReload() throws Exception {
+        createTables("faulty", "id bigint PRIMARY KEY, total bigint");
+        createSource("faulty", ", paused = true");
+        StoredSources.writeDebeziumTask(
+                queryText("SHOW sonmar.metadata_address"),
+                "faulty",
+                Map.of("snapshotCheck", Map.of("error", "Debezium started its initial snapshot again")));
+        assertStaysStopped("faulty", "initial snapshot again");
+        assertThat(readStatus("faulty")).isEqualTo("f needs reload");
+    }
+
+    /** The events alone would also fit a blocking snapshot with a filter. */
+    @Test
+    void aSnapshotOfAConnectorWithoutSignalsIsComplete() throws Exception {
+        createTables("repeated", "id bigint PRIMARY KEY, total bigint");
+        createSource("repeated", ", format = 'debezium', " + formatCheckOptions("repeated"));
+        String read = "{\"op\": \"r\", \"after\": {\"id\": %d}, \"source\": {\"snapshot\": \"last\", \"lsn\": %1$d}}";
+        broker.sendValues("repeated", 0, read.formatted(1), read.formatted(2));
+        waitUntilTrue("SELECT min(id) = 2 FROM repeated");
+    }
+
+    private static void createTables(String name, String upstreamColumns) throws Exception {
+        broker.createTopic(name, 1);
+        executeUpstream("CREATE TABLE " + name + " (" + upstreamColumns + ")");
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, total bigint)");
+    }
+
+    private static String formatCheckOptions(String table) {
+        return "connector_url = 'http://127.0.0.1:%d/connectors/shop', database_url = '%s', database_password = '${secret:database}', source_table = 'public.%s'"
+                .formatted(connect.getAddress().getPort(), postgres.getJdbcUrl(), table);
+    }
+
+    private static String readStatus(String source) throws SQLException {
+        return queryText("SELECT checked, state FROM sonmar.kafka_tasks WHERE source_name = '" + source + "'");
+    }
+
+    private static void executeUpstream(String sql) throws SQLException {
+        try (Connection connection = postgres.connect()) {
+            connection.createStatement().execute(sql);
+        }
+    }
+}
