@@ -11,7 +11,6 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.ingest.RandomCallBinder;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
@@ -25,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** UPDATE or DELETE, whose plan finds the rows. */
@@ -46,9 +44,7 @@ final class UpdateOrDelete implements KeyedStatement {
                     "cannot %s table \"%s\": it is append-only, because it has no primary key",
                     deletes ? "delete from" : "update", table.name());
         }
-        this.source = RandomCallBinder.bindChanges(
-                source,
-                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey());
+        this.source = source;
         target = TargetScan.findScan(this.source);
     }
 
