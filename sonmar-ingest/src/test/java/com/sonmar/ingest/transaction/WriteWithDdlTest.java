@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writes beside their own transaction's DDL, and beside that of other sessions. */
-class SchemaChangeTest extends WriteFixture {
+class WriteWithDdlTest extends WriteFixture {
     private static final TableDefinition EXTENDED =
             COUNTERS.withColumns(List.of(COLUMNS.get(0), COLUMNS.get(1), new Column(3, "copy", DataType.BIGINT, true)));
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class IdempotencyKeyTest extends WriteFixture {
+class IdempotentRetryTest extends WriteFixture {
     private static final WriteCommand DELETE_ALL =
             new WriteCommand.Delete(COUNTERS, selectCounters(Expressions.TRUE, ID));
     private static final WriteCommand COPY_ALL =
