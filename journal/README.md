@@ -22,6 +22,7 @@ Each file here records one design decision: the problem, the options with their 
 - [write-admission](write-admission.md): How a gateway queues or refuses writes beyond its capacity.
 - [ingest-cost](ingest-cost.md): Where the CPU time of an ingested row went.
 - [kafka-source](kafka-source.md): How a Kafka source and the producer store each record once.
+- [kafka-atomic-batches](kafka-atomic-batches.md): Why a Kafka task's progress is in the commit record, and how a half-written batch is upgraded.
 - [debezium-ordering](debezium-ordering.md): How a key's changes keep their order when it moves between partitions.
 - [debezium-fail-closed](debezium-fail-closed.md): Why a Debezium source checks its connector, and when it stops or deletes rows.
 - [repeated-imports](repeated-imports.md): How an import recognizes a repeated or corrected file.

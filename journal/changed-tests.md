@@ -137,3 +137,13 @@ A model that wrote none of these changes read their removed and changed test lin
 | `DebeziumFidelityTest`, and three expected failures of `DebeziumEventsTest` | Deleted with the heuristics. `UpstreamCheckTest` and `DebeziumCheckTest` require that each of those tables and settings is refused. |
 | `DebeziumSnapshotTest` | A repeated snapshot must give the right rows, or stop, where it had to be reported. |
 | `DebeziumOrderTest`, `DebeziumSourceTest`, `KafkaMemoryTest`, `EventOrderTest` | Keys that move have positions, and deletes their events, as Debezium sends them. Cases that only timestamps ordered must now stop the source. |
+
+## A Kafka batch is one commit
+
+| Test | Change |
+| --- | --- |
+| `KafkaFencingTest` | No gateway can hang with a stored batch that the table lacks. It now hangs during a load; the pause must give exact offsets, `DROP` a prefix of each partition, and neither a later row. |
+| `SourcePauseTest` | Replaced by `ProgressRegisterTest`, which also covers `DROP` and two attempts of one batch. |
+| `KafkaSourceTest`, `KafkaMemoryTest`, `KafkaReportingTest` | A stored pending batch is finished by resuming the source. Batches that some shards have are in `ProgressRegisterTest`, because the log no longer writes them. |
+| `FeedCrashTest` | It no longer expects a repeated batch in the log, and checks the exact counts. |
+| `KafkaRestoreTest`, `KafkaBucketRestoreTest` | The source must continue exactly once, where it could lose its offsets. |

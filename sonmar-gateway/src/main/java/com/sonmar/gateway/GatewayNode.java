@@ -35,12 +35,10 @@ import com.sonmar.kafka.SourceRunner;
 import com.sonmar.kafka.TaskServices;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.log.client.RemoteLogClient;
-import com.sonmar.log.restore.LoggedRegisterStore;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
-import com.sonmar.metadata.RegisterStore;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.pgwire.ClientSecurity;
@@ -86,11 +84,10 @@ public final class GatewayNode implements RoleService {
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         AccountTables.registerTables(systemTables, metadata.getCatalogStore());
         ClientSecrets secrets = new ClientSecrets(settings);
-        RegisterStore registers = new LoggedRegisterStore(
-                metadata.getRegisterStore(), log, metadata.getClusterInfo().logId());
         TaskServices sourceServices = new TaskServices(
                 metadata.getCatalogStore(),
-                registers,
+                metadata.getRegisterStore(),
+                log,
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,

@@ -28,8 +28,8 @@ final class DebeziumStage {
     private final GenerationScanner scanner;
     private long lastRecordNanos = System.nanoTime();
 
-    /** The rows of a batch, and the state after it. */
-    record Result(DecodedBatch batch, SnapshotState snapshots) {}
+    /** The records of a batch that are to be applied, and the state after it. */
+    record Selection(List<ConsumerRecord<byte[], byte[]>> records, SnapshotState snapshots) {}
 
     DebeziumStage(TaskId task, TaskServices services, TaskReaders readers) {
         this.task = task;
@@ -41,40 +41,46 @@ final class DebeziumStage {
     }
 
     /**
-     * Decodes the first of {@code records}, and moves the others back to the reader. Throws if the first record is rejected, unless the
-     * source skips such events.
+     * Returns a function that selects from {@code records}, and moves those from a repeated snapshot on back to the reader. It may be called
+     * again after {@code records} were truncated and the filter's history was cleared.
      *
-     * @param waitForAppend returns once the table has all earlier batches
+     * @param waitForCommit returns once the table has all earlier batches
      */
-    Result decodeRecords(
+    Supplier<Selection> createSelector(
             List<ConsumerRecord<byte[], byte[]>> records,
             TaskProgress progress,
-            BatchLayout layout,
-            Runnable waitForAppend) {
+            TableDefinition table,
+            Runnable waitForCommit) {
         lastRecordNanos = System.nanoTime();
-        List<RowChange> changes = RowChange.describeRecords(records, layout.table());
+        List<RowChange> changes = RowChange.describeRecords(records, table);
         Supplier<List<Long>> readBucketEnds = Suppliers.memoize(() -> {
-            waitForAppend.run();
+            waitForCommit.run();
             return scanner.readBucketEnds();
         });
-        while (true) {
+        return () -> {
             var step = tracker.addChanges(
                     progress.snapshots(), changes.subList(0, records.size()), getPartitionCount(), readBucketEnds);
             readers.partitions().truncateBatch(records, step.changeCount());
-            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
+            return new Selection(
                     readers.filter()
-                            .filterRecords(
-                                    records, changes.subList(0, records.size()), progress.offsets(), layout.table()),
-                    layout,
-                    readers.options());
-            if (batch != null
-                    && (batch.rejections().isEmpty() || readers.options().skipsRejectedEvents())) {
-                return new Result(batch, step.state());
-            }
-            readers.filter().clearHistory();
-            readers.partitions()
-                    .truncateBatch(records, batch == null ? records.size() / 2 : countAcceptedRecords(records, batch));
+                            .filterRecords(records, changes.subList(0, records.size()), progress.offsets(), table),
+                    step.state());
+        };
+    }
+
+    /** Returns the number of {@code records} before the first one at which the source stops, or throws if that is 0. */
+    int countAcceptedRecords(List<ConsumerRecord<byte[], byte[]>> records, DecodedBatch batch) {
+        if (batch.rejections().isEmpty() || !readers.options().stopsAtRejectedEvents()) {
+            return records.size();
         }
+        int count = Iterables.indexOf(records, batch.rejections()::containsKey);
+        if (count == 0) {
+            var record = records.getFirst();
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "cannot apply the event at offset %d:%d: %s",
+                    record.partition(), record.offset(), batch.rejections().get(record));
+        }
+        return count;
     }
 
     SnapshotState endIdleSnapshot(SnapshotState state) {
@@ -84,17 +90,17 @@ final class DebeziumStage {
     }
 
     /** Passes on deletes of the rows that the ended {@code generation} lacks. Throws if they may be rows that the database still has. */
-    void deleteEarlierRows(SnapshotState.Generation generation, BiConsumer<TableDefinition, InputRows> appendDeletes) {
+    void deleteEarlierRows(SnapshotState.Generation generation, BiConsumer<TableDefinition, InputRows> commitDeletes) {
         if (readers.options().keepsRowsAfterSnapshot() && !isAuthoritative(generation)) {
             return;
         }
         Supplier<Boolean> mayDelete =
                 Suppliers.memoize(() -> readers.options().deletesRowsAfterSnapshot() || isAuthoritative(generation));
-        scanner.scanEarlierRows(generation.bucketEnds(), BatchAppender.MAX_BATCH_BYTES, (table, deletes) -> {
+        scanner.scanEarlierRows(generation.bucketEnds(), DecodedBatch.MAX_BATCH_BYTES, (table, deletes) -> {
             if (!mayDelete.get()) {
                 throw new AmbiguousSnapshotException();
             }
-            appendDeletes.accept(table, deletes);
+            commitDeletes.accept(table, deletes);
         });
     }
 
@@ -110,18 +116,6 @@ final class DebeziumStage {
 
     private int getPartitionCount() {
         return readers.partitions().getPartitionCount();
-    }
-
-    /** Returns the number of {@code records} before the first rejected one, or throws if that is 0. */
-    private static int countAcceptedRecords(List<ConsumerRecord<byte[], byte[]>> records, DecodedBatch batch) {
-        int count = Iterables.indexOf(records, batch.rejections()::containsKey);
-        if (count == 0) {
-            var record = records.getFirst();
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                    "cannot apply the event at offset %d:%d: %s",
-                    record.partition(), record.offset(), batch.rejections().get(record));
-        }
-        return count;
     }
 
     /** Each attempt would scan the table again, so the task waits for an ALTER. */

@@ -2,9 +2,6 @@ package com.sonmar.kafka;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.google.common.collect.Lists;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.RecordDecoder;
@@ -15,7 +12,6 @@ import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.debezium.decode.DebeziumEvents;
 import com.sonmar.kafka.debezium.decode.RowChange;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param rejections the reason for each record that is in {@code errorRows}
  */
 record DecodedBatch(
-        BatchLayout layout,
-        List<InputRows> rows,
-        List<InputRows> errorRows,
-        Map<ConsumerRecord<byte[], byte[]>, String> rejections) {
+        List<InputRows> rows, List<InputRows> errorRows, Map<ConsumerRecord<byte[], byte[]>, String> rejections) {
+    static final int MAX_BATCH_BYTES = 4 << 20;
+
     private static final JsonFactory JSON = new JsonFactory();
-    /** Leaves room in a log entry. A batch exceeds it only with a very large last record, or with values that expand. */
-    private static final long MAX_DECODED_BYTES = 2L * BatchAppender.MAX_BATCH_BYTES + (2 << 20);
+    /** A batch exceeds it only with a very large last record, or with values that expand. */
+    private static final long MAX_DECODED_BYTES = 2L * MAX_BATCH_BYTES + (2 << 20);
 
     static DecodedBatch decodeRecords(
             List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
@@ -53,48 +48,8 @@ record DecodedBatch(
         return acceptsBytes.test(0) ? batch : null;
     }
 
-    /** Decodes the valid ones of this batch's {@code records} for {@code newLayout}, a result of {@link BatchLayout#withBucketKeyOf}. */
-    DecodedBatch decodeAgain(
-            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout newLayout, SourceOptions options) {
-        var validRecords = selectValidRecords(records);
-        DecodedBatch current = decodeRecords(validRecords, newLayout, options);
-        // A replaced primary key column is NULL, so no such row is valid.
-        if (layout.table().isKeyed() || current.rows.isEmpty() || !hasReplacedBucketKey(newLayout)) {
-            return current;
-        }
-        // A replaced column of the bucket key keeps its values, which select the shards.
-        Batch earlierRows = decodeRecords(current.selectValidRecords(validRecords), layout, options)
-                .concatenateRows();
-        List<Vector> vectors = new ArrayList<>(current.concatenateRows().columns());
-        List<Integer> bucketKey = layout.table().bucketKey();
-        for (int index = 0; index < bucketKey.size(); index++) {
-            vectors.set(newLayout.table().bucketKey().get(index), earlierRows.getColumn(bucketKey.get(index)));
-        }
-        return new DecodedBatch(
-                newLayout,
-                List.of(new InputRows(new Batch(vectors, earlierRows.rowCount()), null)),
-                current.errorRows,
-                current.rejections);
-    }
-
     int getRejectedCount() {
         return rejections.size();
-    }
-
-    private List<ConsumerRecord<byte[], byte[]>> selectValidRecords(List<ConsumerRecord<byte[], byte[]>> records) {
-        return records.stream()
-                .filter(record -> !rejections.containsKey(record))
-                .toList();
-    }
-
-    private boolean hasReplacedBucketKey(BatchLayout newLayout) {
-        return layout.table().bucketKey().stream()
-                .map(layout.table().columns()::get)
-                .anyMatch(layout.table().listReplacedColumns(newLayout.table())::contains);
-    }
-
-    private Batch concatenateRows() {
-        return Batch.concatenate(layout.table().getColumnTypes(), Lists.transform(rows, InputRows::rows));
     }
 
     private static DecodedBatch decodeSlices(
@@ -109,7 +64,6 @@ record DecodedBatch(
                 .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), acceptsBytes))
                 .toList();
         return new DecodedBatch(
-                layout,
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
                 slices.stream().flatMap(slice -> slice.errorRows.stream()).toList(),
                 slices.stream()
@@ -152,6 +106,6 @@ record DecodedBatch(
         };
         List<InputRows> rows =
                 new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows(acceptsBytes);
-        return new DecodedBatch(layout, rows, errors.buildRows(), rejections);
+        return new DecodedBatch(rows, errors.buildRows(), rejections);
     }
 }

@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads the committed records of a task's partitions. It joins no consumer group, and never skips an offset that retention has deleted. */
 final class PartitionReader implements AutoCloseable {
     private static final int MAX_BATCH_RECORD_COUNT = 32_768;
-    /** Limits a task that has caught up to 20 metadata writes a second. */
+    /** Limits a task that has caught up to 20 commits a second. */
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
 
-    /** A write has the offsets of all partitions, so a task with many of them writes less often. */
+    /** A commit has the offsets of all partitions, so a task with many of them commits less often. */
     private static final Duration BATCH_INTERVAL_PER_PARTITION = Duration.ofMillis(1);
 
     /** A merge buffers this many batches in all. */

@@ -2,138 +2,120 @@ package com.sonmar.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Maps;
 import com.sonmar.common.codec.MessageCodec;
-import com.sonmar.common.error.SqlState;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.log.LogRegister;
 import com.sonmar.metadata.RegisterCopy;
-import com.sonmar.metadata.RegisterStore;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task's progress, as this gateway last read or wrote it. The layout of its batches is far larger and rarely changes, so the
- * progress only names it. Each layout is an immutable register, which is deleted once the progress names another.
+ * A task's progress in the log, as this gateway last read or committed it. A commit succeeds only if no other has changed the progress,
+ * and no ALTER or DROP the source.
  */
 public final class ProgressRegister {
-    private static final String LAYOUT_INFIX = "-layout-";
+    private static final WriteOptions WRITE_OPTIONS = new WriteOptions("UTC", null);
 
-    private final RegisterStore registers;
-    private final String name;
-    private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
-    private @Nullable BatchLayout storedLayout;
+    private final TaskId task;
+    private final TaskServices services;
+    private volatile @Nullable TaskProgress stored;
+    private long version;
 
-    /** The faults of a Debezium source after which format version 2 continued. */
-    @JsonIgnoreProperties(ignoreUnknown = true)
-    private record Version2Faults(
-            @Nullable String duplicateKeyError, @Nullable Map<String, Object> snapshotCheck) {
-        Optional<String> findFault() {
-            return Optional.ofNullable(duplicateKeyError)
-                    .or(() -> Optional.ofNullable(snapshotCheck).map(check -> (String) check.get("error")));
+    ProgressRegister(TaskId task, TaskServices services) {
+        this.task = task;
+        this.services = services;
+    }
+
+    /** Returns whether a copy of any register of a source has no pending batch of an earlier release. */
+    public static boolean isIdle(RegisterCopy register) {
+        return register.name().contains(MetadataRegisters.LAYOUT_INFIX)
+                || MessageCodec.decode(register.value(), MetadataRegisters.LegacyProgress.class)
+                                .pendingBatch()
+                        == null;
+    }
+
+    /** Returns the progress of those {@code tasks} that have one, and writes nothing. */
+    static Map<TaskId, TaskProgress> readProgresses(TaskServices services, List<TaskId> tasks) {
+        Map<String, LogRegister> registersByName =
+                Maps.uniqueIndex(Futures.getResult(services.log().readState()).registers(), LogRegister::name);
+        Map<TaskId, TaskProgress> progresses = new HashMap<>();
+        for (TaskId task : tasks) {
+            // The task may move its progress to the log between the first two reads.
+            Optional.ofNullable(registersByName.get(task.getName()))
+                    .map(ProgressRegister::decodeProgress)
+                    .or(() -> new MetadataRegisters(task, services).readProgress())
+                    .or(() -> Futures.getResult(services.log().readRegister(task.getName()))
+                            .map(ProgressRegister::decodeProgress))
+                    .ifPresent(progress -> progresses.put(task, progress));
+        }
+        return progresses;
+    }
+
+    private static TaskProgress decodeProgress(LogRegister register) {
+        return MessageCodec.decode(requireNonNull(register.value()), TaskProgress.class);
+    }
+
+    /** Commits {@code registers} without rows, and whatever the catalog has. */
+    static void commitRegisters(TaskServices services, List<LogRegister> registers) {
+        try (WriteTransaction transaction = services.writer().beginTransaction()) {
+            registers.forEach(transaction::addRegister);
+            transaction.commit(0);
         }
     }
 
-    ProgressRegister(RegisterStore registers, TaskId task) {
-        this.registers = registers;
-        name = task.getName();
-    }
-
-    /** Returns whether a copy of any register of a source has no pending batch. */
-    public static boolean isIdle(RegisterCopy register) {
-        return register.name().contains(LAYOUT_INFIX)
-                || MessageCodec.decode(register.value(), TaskProgress.class).pendingBatch() == null;
-    }
-
+    /** Reads the progress. If the metadata service has it, it is moved to the log. */
     Optional<TaskProgress> readProgress() {
         stored = null;
-        storedLayout = null;
-        stored = registers.readRegister(name, TaskProgress.class).orElse(null);
-        if (stored instanceof RegisterStore.Versioned<TaskProgress>(int version, TaskProgress progress)
-                && progress.formatVersion() == 2) {
-            registers
-                    .readRegister(name, Version2Faults.class)
-                    .flatMap(faults -> faults.value().findFault())
-                    .ifPresent(
-                            fault -> stored = new RegisterStore.Versioned<>(version, progress.withStopReason(fault)));
+        Optional<LogRegister> register = Futures.getResult(services.log().readRegister(task.getName()));
+        version = register.map(LogRegister::version).orElse(0L);
+        stored = register.map(ProgressRegister::decodeProgress).orElse(null);
+        if (stored == null) {
+            MetadataRegisters metadata = new MetadataRegisters(task, services);
+            metadata.readProgress().ifPresent(progress -> {
+                commitProgress(progress);
+                metadata.deleteRegisters();
+            });
         }
         return findProgress();
     }
 
     Optional<TaskProgress> findProgress() {
-        return Optional.ofNullable(stored).map(RegisterStore.Versioned::value);
+        return Optional.ofNullable(stored);
     }
 
-    /** Returns the layout of the last batch. A backup that was taken while the layout changed may lack it. */
-    Optional<BatchLayout> readLayout() {
-        RegisterStore.Versioned<TaskProgress> current = requireNonNull(stored);
-        TaskProgress.PendingBatch batch = current.value().pendingBatch();
-        if (batch != null && batch.table() != null) {
-            return Optional.of(
-                    new BatchLayout(batch.table(), requireNonNull(batch.errorTable()), batch.ignoresUnknownFields()));
-        }
-        String layoutName = current.value().layoutName();
-        if (storedLayout == null && layoutName != null) {
-            storedLayout = registers
-                    .readRegister(layoutName, BatchLayout.class)
-                    .map(RegisterStore.Versioned::value)
-                    .orElse(null);
-            if (storedLayout == null) {
-                // Fails if another gateway has replaced the layout.
-                writeRegister(current.value());
-            }
-        }
-        return Optional.ofNullable(storedLayout);
-    }
-
-    /** Keeps the stored layout's name. */
-    void storeProgress(TaskProgress progress) {
-        TaskProgress named = progress.withLayoutName(getLayoutName());
-        if (!named.equals(requireNonNull(stored).value())) {
-            writeRegister(named);
+    /** Does nothing if {@code progress} is the stored one. */
+    void commitProgress(TaskProgress progress) {
+        if (!progress.equals(stored)) {
+            commitRows(progress, List.of());
         }
     }
 
-    /** Stores the same value as a new version, so that no write succeeds that is based on an earlier read. */
-    void fenceWriters() {
-        writeRegister(requireNonNull(stored).value());
+    /** Stores {@code writes} and {@code progress}, or neither. SQLSTATE 40001 means that the task must read its progress and the catalog again. */
+    void commitRows(TaskProgress progress, List<WriteCommand.Rows> writes) {
+        try (WriteTransaction transaction = services.writer().beginTransaction()) {
+            writes.stream()
+                    .filter(write -> !write.batches().isEmpty())
+                    .forEach(write -> transaction.add(write, WRITE_OPTIONS));
+            transaction.addRegister(new LogRegister(task.getName(), version + 1, MessageCodec.encode(progress)));
+            transaction.setCatalogCheck(task::checkUnchanged);
+            transaction.commit(0);
+        }
+        version++;
+        stored = progress;
     }
 
-    /** Stores {@code progress}, whose pending batch has {@code layout}. */
-    void storeBatch(TaskProgress progress, BatchLayout layout) {
-        if (readLayout().equals(Optional.of(layout))) {
-            storeProgress(progress);
-            return;
-        }
-        // Attempts of one batch share a register, and no later batch has its name.
-        String layoutName = name + LAYOUT_INFIX + progress.sequence() + "-"
-                + Hashing.murmur3_128().hashBytes(MessageCodec.encode(layout));
-        String previousName = getLayoutName();
-        registers.createRegister(layoutName, layout);
-        writeRegister(progress.withLayoutName(layoutName));
-        storedLayout = layout;
-        if (previousName != null) {
-            registers.deleteRegister(previousName);
-        }
-    }
-
+    /** The barrier of the source's removal must be in the log. */
     void deleteRegisters() {
-        Optional<String> layoutName = readProgress().map(TaskProgress::layoutName);
-        registers.deleteRegister(name);
-        layoutName.ifPresent(registers::deleteRegister);
-    }
-
-    private @Nullable String getLayoutName() {
-        return requireNonNull(stored).value().layoutName();
-    }
-
-    private void writeRegister(TaskProgress progress) {
-        int version = requireNonNull(stored).version();
-        if (!registers.compareAndSet(name, version, progress)) {
-            stored = null;
-            throw SqlState.SERIALIZATION_FAILURE.toException(
-                    "another gateway has advanced the task, or the source was dropped");
-        }
-        stored = new RegisterStore.Versioned<>(version + 1, progress);
+        new MetadataRegisters(task, services).deleteRegisters();
+        Futures.getResult(services.log().readRegister(task.getName()))
+                .ifPresent(register -> commitRegisters(
+                        services, List.of(new LogRegister(task.getName(), register.version() + 1, null))));
     }
 }

@@ -1,9 +1,8 @@
 package com.sonmar.kafka;
 
-import com.google.common.base.Throwables;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
-import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
@@ -12,20 +11,16 @@ import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.TopicInspector;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
+import com.sonmar.log.LogRegister;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -33,8 +28,6 @@ import java.util.stream.IntStream;
 public record SourceCatalog(TaskServices services) {
     /** SQL truncates a longer identifier. */
     private static final int MAX_TABLE_NAME_BYTES = 63;
-
-    private static final int STOP_THREAD_COUNT = 8;
 
     /** Checks the connection, fixes the start offsets, and creates the source with its error table. */
     public Catalog createSource(String name, String tableName, Map<String, String> givenOptions) {
@@ -49,13 +42,18 @@ public record SourceCatalog(TaskServices services) {
         storedOptions.put("tasks", Integer.toString(taskCount));
         storedOptions.remove("start");
         String streamName = "kafka-" + UUID.randomUUID();
-        IntStream.range(0, taskCount)
-                .forEach(index -> services.registers()
-                        .createRegister(
+        ProgressRegister.commitRegisters(
+                services,
+                IntStream.range(0, taskCount)
+                        .mapToObj(index -> new LogRegister(
                                 TaskId.formatName(streamName, index),
-                                TaskProgress.startAt(Maps.filterKeys(
+                                1,
+                                MessageCodec.encode(TaskProgress.EMPTY.toBuilder()
+                                        .putPositions(Maps.filterKeys(
                                                 start.positions(), partition -> partition % taskCount == index))
-                                        .withUnreadSince(start.unreadSinceMillis())));
+                                        .setUnreadSince(start.unreadSinceMillis())
+                                        .buildProgress())))
+                        .toList());
         // The cut's pin keeps the log from being trimmed past the error table's start positions.
         try (PinnedCut cut = services.cuts().resolveFreshCut()) {
             return services.catalogs().editCatalog(latest -> {
@@ -80,7 +78,7 @@ public record SourceCatalog(TaskServices services) {
         }
     }
 
-    /** After a pause has returned, the table has every record below the offsets, and neither changes. */
+    /** Once the change is published, the log refuses every commit of the tasks with the earlier options. */
     public Catalog alterSource(String name, Map<String, String> changes) {
         for (String option : changes.keySet()) {
             if (SourceOptions.FIXED_NAMES.contains(option)) {
@@ -94,34 +92,28 @@ public record SourceCatalog(TaskServices services) {
             KafkaSource source = getSource(latest, name);
             checkUpstream(mergeOptions(source, changes), latest.getTable(source.tableId()));
         }
-        Catalog changed = storeOptions(name, changes);
-        KafkaSource source = getSource(changed, name);
-        if (changes.containsKey("paused") && new SourceOptions(source.options()).isPaused()) {
-            List<String> failures = stopTasks(source);
-            if (!failures.isEmpty()) {
-                throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                        "the source is paused, but may still write its last batch: %s", failures.getFirst());
-            }
-        }
-        return changed;
+        return services.catalogs().editCatalog(latest -> {
+            KafkaSource source = getSource(latest, name);
+            return List.of(CatalogEdit.forObject(
+                    source.withOptions(mergeOptions(source, changes).values())));
+        });
     }
 
-    /**
-     * Pauses the source, and removes it. The barrier of the removal makes the shards refuse its late appends. A batch that cannot be
-     * completed is reported to {@code warn}, because a source whose records are lost must be removable. Leaves the error table.
-     */
+    /** Leaves the error table. A partial batch of an earlier release that the source has not finished is reported to {@code warn}. */
     public Catalog dropSource(String name, boolean ifExists, Consumer<String> warn) {
         Catalog latest = services.catalogs().readLatest();
         if (ifExists && findSource(latest, name).isEmpty()) {
             return latest;
         }
-        KafkaSource source = getSource(storeOptions(name, Map.of("paused", "true")), name);
-        stopTasks(source)
-                .forEach(failure -> warn.accept("the table may lack records of the source's last batch: " + failure));
+        KafkaSource source = getSource(latest, name);
+        if (ProgressRegister.readProgresses(services, TaskId.listTasks(source)).values().stream()
+                .anyMatch(progress -> !progress.partialBatches().isEmpty())) {
+            warn.accept("the table may lack records of the source's last batch before the upgrade");
+        }
         Catalog changed = services.catalogs().editCatalog(_ -> List.of(CatalogEdit.forRemoval(source.id())));
         try {
-            TaskId.listTasks(source)
-                    .forEach(task -> new ProgressRegister(services.registers(), task).deleteRegisters());
+            services.cuts().publish(changed.getContentVersion());
+            TaskId.listTasks(source).forEach(task -> new ProgressRegister(task, services).deleteRegisters());
         } catch (SonmarException e) {
             throw new SonmarException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -146,14 +138,6 @@ public record SourceCatalog(TaskServices services) {
         }
     }
 
-    private Catalog storeOptions(String name, Map<String, String> changes) {
-        return services.catalogs().editCatalog(latest -> {
-            KafkaSource source = getSource(latest, name);
-            return List.of(CatalogEdit.forObject(
-                    source.withOptions(mergeOptions(source, changes).values())));
-        });
-    }
-
     private static SourceOptions mergeOptions(KafkaSource source, Map<String, String> changes) {
         Map<String, String> merged = new HashMap<>(source.options());
         merged.putAll(changes);
@@ -163,32 +147,6 @@ public record SourceCatalog(TaskServices services) {
     private void checkUpstream(SourceOptions options, TableEntry table) {
         options.checkAddresses();
         new UpstreamCheck(options, services.secrets()).checkSource(table.definition());
-    }
-
-    /** Fences the tasks of a paused source and completes their batches here, because their gateways may hang. Returns the failures. */
-    private List<String> stopTasks(KafkaSource source) {
-
-        List<TaskId> tasks = TaskId.listTasks(source);
-        List<String> failures = new ArrayList<>();
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                STOP_THREAD_COUNT,
-                Thread.ofPlatform().name("kafka-stop-", 0).daemon().factory())) {
-            List<Future<?>> results = tasks.stream()
-                    .<Future<?>>map(task -> threads.submit(new SourceTask(task, services, tasks::size)::fenceTask))
-                    .toList();
-            for (int index = 0; index < results.size(); index++) {
-                try {
-                    results.get(index).get();
-                } catch (ExecutionException e) {
-                    failures.add(
-                            "task " + index + ": " + Throwables.getRootCause(e).getMessage());
-                } catch (InterruptedException e) {
-                    threads.shutdownNow();
-                    throw Futures.toCancellation(e);
-                }
-            }
-        }
-        return failures;
     }
 
     private static void checkCreation(Catalog catalog, String name, String tableName, SourceOptions options) {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -26,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs the tasks that are assigned to one gateway. */
 public final class SourceRunner implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
-    private static final TaskProgress MISSING_PROGRESS = TaskProgress.startAt(Map.of())
-            .withStopReason(
-                    "the source has no offsets, because it was dropped or restored from a backup; create it again");
+    private static final TaskProgress MISSING_PROGRESS = TaskProgress.EMPTY.toBuilder()
+            .addStopReason(
+                    "the source has no offsets, because it was dropped or restored from a backup; create it again")
+            .buildProgress();
 
     private final MetadataClient metadata;
     private final String gatewayName;
@@ -55,6 +55,11 @@ public final class SourceRunner implements AutoCloseable {
                     : error;
         }
 
+        /** Returns null while the source is paused, or the brokers have not reported it. */
+        public @Nullable Long getLag() {
+            return options.isPaused() ? null : progress.lag();
+        }
+
         /** Returns null unless the source reads Debezium events. */
         public @Nullable Boolean isChecked() {
             return options.isDebezium() ? options.isChecked() : null;
@@ -72,27 +77,25 @@ public final class SourceRunner implements AutoCloseable {
     /** Returns the stored state of the tasks of all gateways. */
     public List<TaskStatus> readStatuses(Catalog catalog, Predicate<TableDefinition> mayRead) {
         List<Member> gateways = metadata.getMembership().getMembers(Role.GATEWAY);
+        Map<TaskId, TaskProgress> progresses =
+                ProgressRegister.readProgresses(services, streamTasks(catalog).toList());
         return streamTasks(catalog)
-                .filter(task -> !task.isObsolete() || readProgress(task).isPresent())
                 .map(task -> new TaskStatus(
                         task.source().name(),
                         catalog.getTable(task.source().tableId()).definition(),
                         task.index(),
                         task.isPaused() ? null : task.selectGateway(gateways),
-                        readProgress(task).orElse(MISSING_PROGRESS),
+                        progresses.getOrDefault(task, MISSING_PROGRESS),
                         new SourceOptions(task.source().options()),
                         mayRead.test(catalog.getTable(task.source().tableId()).definition())))
                 .toList();
     }
 
-    /** Sums {@code measure} over this gateway's tasks that run or have a batch to complete, from memory. */
+    /** Sums {@code measure} over this gateway's running tasks, from memory. */
     public long sumProgress(ToLongFunction<TaskProgress> measure) {
         return tasks.entrySet().stream()
-                .flatMap(entry -> entry
-                        .getValue()
-                        .findProgress()
-                        .filter(progress -> !entry.getKey().isPaused() || progress.pendingBatch() != null)
-                        .stream())
+                .filter(entry -> !entry.getKey().isPaused())
+                .flatMap(entry -> entry.getValue().findProgress().stream())
                 .mapToLong(measure)
                 .sum();
     }
@@ -105,10 +108,6 @@ public final class SourceRunner implements AutoCloseable {
             tasks.values().forEach(SourceTask::requestStop);
         }
         MoreExecutors.shutdownAndAwaitTermination(threads, STOP_TIMEOUT);
-    }
-
-    private Optional<TaskProgress> readProgress(TaskId task) {
-        return new ProgressRegister(metadata.getRegisterStore(), task).readProgress();
     }
 
     private synchronized void assignTasks() {

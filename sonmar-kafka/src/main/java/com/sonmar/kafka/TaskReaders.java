@@ -1,17 +1,12 @@
 package com.sonmar.kafka;
 
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.RangeReader;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.TopicInspector;
 import com.sonmar.kafka.debezium.check.CompactionGuard;
-import com.sonmar.kafka.debezium.decode.RowChange;
 import com.sonmar.kafka.debezium.order.LateChangeFilter;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +40,5 @@ record TaskReaders(
                     guard,
                     new LateChangeFilter(inspector, ranges, guard::isCompacted)));
         }
-    }
-
-    /** Returns the records of a batch that are to be applied. */
-    List<ConsumerRecord<byte[], byte[]>> filterRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
-        return options.isDebezium()
-                ? filter.filterRecords(records, RowChange.describeRecords(records, table), startOffsets, table)
-                : records;
     }
 }

@@ -5,6 +5,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.kafka.client.ClientSecrets;
+import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.RegisterStore;
@@ -13,6 +14,7 @@ import com.sonmar.metadata.RegisterStore;
 public record TaskServices(
         CatalogStore catalogs,
         RegisterStore registers,
+        LogClient log,
         CutResolver cuts,
         QueryRunner queries,
         LogWriteService writer,

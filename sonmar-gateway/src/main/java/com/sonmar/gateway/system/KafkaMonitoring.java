@@ -36,19 +36,19 @@ public final class KafkaMonitoring {
                 .addColumn(
                         "batch_pending",
                         DataType.BOOLEAN,
-                        task -> task.progress().pendingBatch() != null)
+                        task -> !task.progress().partialBatches().isEmpty())
                 .addColumn(
                         "record_count", DataType.BIGINT, task -> task.progress().recordCount())
                 .addColumn(
                         "rejected_count",
                         DataType.BIGINT,
                         task -> task.progress().rejectedCount())
-                .addColumn("lag", DataType.BIGINT, task -> task.progress().computeTotalLag())
+                .addColumn("lag", DataType.BIGINT, TaskStatus::getLag)
                 .addColumn("error", DataType.TEXT, TaskStatus::getError)
                 .addColumn("state", DataType.TEXT, task -> task.progress().getState())
                 .addColumn("checked", DataType.BOOLEAN, TaskStatus::isChecked));
         Map<String, ToLongFunction<TaskProgress>> measures = Map.of(
-                "sonmar.kafka.lag", progress -> Objects.requireNonNullElse(progress.computeTotalLag(), 0L),
+                "sonmar.kafka.lag", progress -> Objects.requireNonNullElse(progress.lag(), 0L),
                 "sonmar.kafka.rejected.records", TaskProgress::rejectedCount,
                 "sonmar.kafka.failing.tasks", progress -> progress.error() == null ? 0 : 1);
         measures.forEach((name, measure) ->

@@ -129,8 +129,8 @@ public record SourceOptions(Map<String, String> values) {
         return requestsCheck() && values.containsKey("connector_url") && values.containsKey("database_url");
     }
 
-    public boolean skipsRejectedEvents() {
-        return getValue("rejected_events").equalsIgnoreCase("skip");
+    public boolean stopsAtRejectedEvents() {
+        return isDebezium() && getValue("rejected_events").equalsIgnoreCase("stop");
     }
 
     public boolean deletesRowsAfterSnapshot() {

@@ -98,6 +98,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new SourceCatalog(new TaskServices(
                         metadata.getCatalogStore(),
                         metadata.getRegisterStore(),
+                        log,
                         coordinator.getCutResolver(),
                         coordinator.getQueryRunner(),
                         writeService,

@@ -68,7 +68,8 @@ class FeedCrashTest extends KafkaFixture {
                         .filter(version -> !isDelete(version))
                         .mapToObj(version -> version % KEY_COUNT + " " + version)
                         .collect(Collectors.joining("; ")));
-        assertThat(readGatewayLogs()).contains("source clicks repeats batch", "source orders repeats batch");
+        assertThat(queryText("SELECT sum(record_count), sum(rejected_count) FROM sonmar.kafka_tasks"))
+                .isEqualTo("%d %d", 2 * eventCount + invalidCount, invalidCount);
     }
 
     /** Waits until every task has read more records. */

@@ -6,14 +6,12 @@ import com.sonmar.testing.RestoreSteps;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a Kafka source without any log disk. */
 class KafkaBucketRestoreTest extends KafkaFixture {
     private static final int BATCH_SIZE = 50;
 
     @Test
-    @ExpectedToFail(value = "the bucket has only the newest offsets", withExceptions = AssertionError.class)
     void sourceThatHasLoadedRecordsSinceTheBackupContinues() throws Exception {
         broker.createTopic("events", 1);
         cluster.execute("CREATE TABLE events (id bigint)", "CALL sonmar.pause_tiering('events')");
@@ -21,7 +19,7 @@ class KafkaBucketRestoreTest extends KafkaFixture {
         loadBatch(0);
         cluster.execute("CALL sonmar.backup()");
         loadBatch(BATCH_SIZE);
-        // This stores the new offsets in the bucket, without their rows.
+        // This stores a later catalog version in the bucket.
         cluster.execute("COMMENT ON TABLE events IS 'changed'", "CALL sonmar.expire('events')");
         RestoreSteps steps = new RestoreSteps(cluster);
         steps.replaceMetadata();

@@ -54,26 +54,37 @@ class KafkaFencingTest extends KafkaFixture {
     }
 
     @Test
-    void aPauseCompletesTheBatchOfAGatewayThatHangs() throws Exception {
+    void aPauseLeavesNoPartialBatchOfAGatewayThatHangs() throws Exception {
         createBusySource("partial");
-        suspendGatewayBeforeAppend("partial");
+        suspendGatewayDuringLoad("partial");
 
         cluster.execute("ALTER KAFKA SOURCE partial SET (paused = true)");
 
         assertBatchesAreComplete("partial");
+        assertNoRowIsWrittenLater("partial");
+        assertBatchesAreComplete("partial");
     }
 
     @Test
-    void aBatchThatDropCannotCompleteIsNotAppendedLater() throws Exception {
+    void aGatewayThatHangsCommitsNoBatchAfterADrop() throws Exception {
         createBusySource("dropped");
-        suspendGatewayBeforeAppend("dropped");
-        cluster.execute("ALTER KAFKA SOURCE dropped SET (kafka.sasl.jaas.config = '${secret:absent}')");
-        cluster.execute("DROP KAFKA SOURCE dropped", "TRUNCATE dropped");
-        resumeGateway();
+        suspendGatewayDuringLoad("dropped");
+        cluster.execute("DROP KAFKA SOURCE dropped");
+        // Each partition has a prefix of its records.
+        assertThat(queryText(
+                        "SELECT DISTINCT count(*) = (max(id) - min(id)) / %1$d + 1 FROM dropped GROUP BY id %% %1$d"
+                                .formatted(PARTITION_COUNT)))
+                .isEqualTo("t");
+        cluster.execute("TRUNCATE dropped");
+        assertNoRowIsWrittenLater("dropped");
+    }
 
+    private void assertNoRowIsWrittenLater(String table) throws SQLException {
+        String rowCount = queryText("SELECT count(*) FROM " + table);
+        resumeGateway();
         await().during(Duration.ofSeconds(5))
                 .atMost(Duration.ofMinutes(1))
-                .until(() -> queryText("SELECT count(*) FROM dropped").equals("0"));
+                .until(() -> queryText("SELECT count(*) FROM " + table).equals(rowCount));
     }
 
     private static void createBusySource(String name) throws Exception {
@@ -101,8 +112,8 @@ class KafkaFencingTest extends KafkaFixture {
         sentCount += ROUND_RECORD_COUNT;
     }
 
-    /** Suspends gateway 2 while it has stored a batch that the table lacks. */
-    private void suspendGatewayBeforeAppend(String source) {
+    /** Suspends gateway 2 after one of its tasks has committed a batch, while one has further records to load. */
+    private void suspendGatewayDuringLoad(String source) {
         String tasks = " FROM sonmar.kafka_tasks WHERE gateway = 'gateway-2' AND source_name = '" + source + "'";
         await().atMost(Duration.ofMinutes(5)).pollInSameThread().until(() -> {
             cluster.getProcesses().resumeNode("gateway-2");
@@ -117,18 +128,9 @@ class KafkaFencingTest extends KafkaFixture {
                 cluster.getProcesses().pauseNode("gateway-2");
                 sender.join();
             }
-            return cluster.queryRows("SELECT task, record_count" + tasks).stream()
-                    .anyMatch(task -> countRows(source, task.getFirst()) < Long.parseLong(task.getLast()));
+            return queryText("SELECT min(record_count) < " + sentCount / PARTITION_COUNT + tasks)
+                    .equals("t");
         });
-    }
-
-    private static long countRows(String table, String partition) {
-        try {
-            return Long.parseLong(queryText(
-                    "SELECT count(*) FROM %s WHERE id %% %d = %s".formatted(table, PARTITION_COUNT, partition)));
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     private static void assertBatchesAreComplete(String source) throws SQLException {

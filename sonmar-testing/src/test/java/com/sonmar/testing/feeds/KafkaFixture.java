@@ -43,7 +43,7 @@ abstract class KafkaFixture {
                 .formatted(name, broker.getAddress(), extraOptions));
     }
 
-    /** Waits until the source has read {@code recordCount} records and appended all of them. */
+    /** Waits until the source has committed {@code recordCount} records. */
     static void waitForRecords(String source, long recordCount) {
         waitUntilTrue(
                 "SELECT sum(record_count) >= %d AND NOT bool_or(batch_pending) FROM sonmar.kafka_tasks WHERE source_name = '%s'"

@@ -200,26 +200,20 @@ class KafkaMemoryTest extends KafkaFixture {
                 .isEqualTo("200 200");
     }
 
-    /** The shard of part 0 has batch 1, and that of part 1 lacks it. */
     @Test
-    void anOversizedBatchOfFormatVersion1IsCompletedInSlices() throws Exception {
+    void anOversizedBatchOfFormatVersion1IsFinishedInSeveralBatches() throws Exception {
         broker.createTopic("sliced", 1);
         createWideTable("sliced", 400);
-        broker.sendValues("sliced", 0, "{\"id\": 0, \"part\": 0}");
-        createSource("sliced", "");
-        waitForRecords("sliced", 1);
-        cluster.execute("ALTER KAFKA SOURCE sliced SET (paused = true)");
-        broker.sendRecords(IntStream.range(1, 5000)
+        createSource("sliced", ", paused = true");
+        broker.sendRecords(IntStream.range(0, 5000)
                 .mapToObj(id ->
                         new ProducerRecord<>("sliced", id == 7 ? "invalid" : "{\"id\": " + id + ", \"part\": 1}")));
-        for (int attempt = 0; attempt < 2; attempt++) {
-            StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), "sliced", 5000);
-            cluster.execute("ALTER KAFKA SOURCE sliced SET (paused = true)");
+        StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), "sliced", 5000, 1);
+        cluster.execute("ALTER KAFKA SOURCE sliced SET (paused = false)");
 
-            assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM sliced"))
-                    .isEqualTo("4999 4999");
-            assertThat(queryText("SELECT kafka_offset FROM sliced_errors")).isEqualTo("7");
-        }
+        waitForRecords("sliced", 5000);
+        assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM sliced")).isEqualTo("4999 4999");
+        assertThat(queryText("SELECT kafka_offset FROM sliced_errors")).isEqualTo("7");
     }
 
     private static void createWideTable(String name, int columnCount) throws Exception {

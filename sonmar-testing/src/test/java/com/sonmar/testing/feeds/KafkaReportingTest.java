@@ -104,16 +104,17 @@ class KafkaReportingTest extends KafkaFixture {
     }
 
     @Test
-    void aPauseFailsAndADropWarnsIfTheLastBatchCannotBeRead() throws Exception {
-        createTableAndTopic("unreadable");
-        broker.sendValues("unreadable", 0, "{\"id\": 1}");
-        createSource("unreadable", ", paused = true");
-        cluster.execute("ALTER KAFKA SOURCE unreadable SET (kafka.sasl.jaas.config = '${secret:absent}')");
-        StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), "unreadable", 1);
+    void aDropWarnsOfAnUnfinishedBatchOfAnEarlierRelease() throws Exception {
+        createTableAndTopic("unfinished");
+        broker.sendValues("unfinished", 0, "{\"id\": 1}");
+        createSource("unfinished", ", paused = true");
+
+        StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), "unfinished", 1, 0);
+        waitForTask("unfinished", "batch_pending");
         try (SqlClient client = new SqlClient(cluster.openConnection());
                 Statement statement = client.connection().createStatement()) {
-            client.assertFails("40003", "ALTER KAFKA SOURCE unreadable SET (paused = true)");
-            statement.execute("DROP KAFKA SOURCE unreadable");
+
+            statement.execute("DROP KAFKA SOURCE unfinished");
             assertThat((Throwable) statement.getWarnings()).hasMessageContaining("may lack records");
         }
     }

@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
-/** A restored Kafka source loads each record exactly once, or does not run. */
+/** A restored Kafka source loads each record exactly once. */
 class KafkaRestoreTest extends KafkaFixture {
     private static final int BATCH_SIZE = 50;
 
     @Test
-    void offsetsAreRestoredFromTheLogDisksAndFromABackupOfAnIdleSource() throws Exception {
+    void offsetsAreRestoredFromTheLogDisksAndFromABackup() throws Exception {
         for (String name : List.of("busy", "idle")) {
             broker.createTopic(name, 2);
             cluster.execute("CREATE TABLE " + name + " (id bigint) WITH (bucket_key = 'id')");
@@ -49,19 +49,15 @@ class KafkaRestoreTest extends KafkaFixture {
         assertLoadedOnce("busy", producer.join());
         assertLoadedOnce("idle", sendBatch("idle", 0));
 
-        // The second catalog backup has offsets of "idle" whose rows only the log nodes have.
+        // The source "idle" loads rows after the backup.
         cluster.execute("CALL sonmar.pause_tiering('idle')", "CALL sonmar.backup()");
         assertLoadedOnce("idle", sendBatch("idle", BATCH_SIZE));
         cluster.execute("COMMENT ON TABLE idle IS 'changed'", "CALL sonmar.expire('busy')");
         steps.replaceMetadata();
-        assertThat(steps.runRestore("--allow-data-loss", "--log-id=" + logId))
-                .contains("The offsets of Kafka source idle are lost")
-                .doesNotContain("busy");
+        assertThat(steps.runRestore("--allow-data-loss", "--log-id=" + logId)).doesNotContain("Kafka");
         steps.startRemainingNodes();
         assertLoadedOnce("busy", sendBatch("busy", producer.join()));
-        assertThat(queryText("SELECT count(*) FROM idle")).isEqualTo(Integer.toString(BATCH_SIZE));
-        assertThat(queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = 'idle'"))
-                .contains("has no offsets");
+        assertLoadedOnce("idle", sendBatch("idle", 2 * BATCH_SIZE));
     }
 
     /** Returns the ID after the last one that it sent. */

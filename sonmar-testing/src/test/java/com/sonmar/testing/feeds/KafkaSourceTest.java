@@ -4,18 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.sonmar.testing.SqlClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -27,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
@@ -60,98 +57,61 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"reject, 2, 0 42703; 2 22P02", "ignore, 1; 2, 2 22P02"})
-    void pendingBatchTreatsACopiedAndDroppedColumnAsUnknown(String policy, String expectedIds, String expectedErrors)
-            throws Exception {
-        String name = "migrated_" + policy;
-        createTableAndTopic(name, "id bigint, amount bigint");
-        createSource(name, ", paused = true, unknown_fields = '" + policy + "'");
-        broker.sendValues(name, 0, "{\"id\": 1, \"amount\": 10}", "{\"id\": 2}", "invalid");
-        String address = queryText("SHOW sonmar.metadata_address");
-        Map<String, Object> layout = StoredSources.readLayout(address, name, policy.equals("ignore"));
-        cluster.execute("BEGIN; TABLE %s; ALTER TABLE %1$s DROP amount; COMMIT".formatted(name));
-        for (int attempt = 0; attempt < 2; attempt++) {
-            StoredSources.writePendingBatch(address, name, 3, layout);
-            cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
-
-            assertThat(queryText("SELECT id FROM " + name + " ORDER BY 1")).isEqualTo(expectedIds);
-            assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
-                    .isEqualTo(expectedErrors);
-        }
-    }
-
-    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            renamed_key | RENAME id TO old_id, RENAME amount TO old_amount, ADD amount int | 1 null 10; 2 null 20 | 1 22003; 2 22P02
-            swapped_key | RENAME id TO old_id, ADD id int | 1 10 1; 2 20 2 | 1 22003; 2 22P02
+            dropped_reject | reject | DROP amount                                                      | 3                    | 0 42703; 1 42703; 2 22P02
+            dropped_ignore | ignore | DROP amount                                                      | 1; 3; 3000000000     | 2 22P02
+
+            swapped_key    | reject | RENAME id TO old_id, ADD id int                                  | null 10 1; null null 3 | 1 22003; 2 22P02
             """)
-    void pendingBatchFollowsASwapThatRenamesItsBucketKey(
-            String name, String changes, String expectedRows, String expectedErrors) throws Exception {
-        createTableAndTopic(name, "id bigint");
-        cluster.execute(
-                "DROP TABLE " + name, "CREATE TABLE " + name + " (id bigint, amount bigint) WITH (bucket_key = 'id')");
-        createSource(name, ", paused = true");
+    void aPartialBatchOfAnEarlierReleaseIsFinishedWithTheCurrentColumns(
+            String name, String policy, String changes, String expectedRows, String expectedErrors) throws Exception {
+        broker.createTopic(name, 1);
+        cluster.execute("CREATE TABLE " + name + " (id bigint, amount bigint) WITH (bucket_key = 'id')");
+        createSource(name, ", paused = true, unknown_fields = '" + policy + "'");
         broker.sendValues(
                 name,
                 0,
                 "{\"id\": 1, \"amount\": 10}",
-                "{\"id\": 3000000000, \"amount\": 3000000000}",
+                "{\"id\": 3000000000, \"amount\": 1}",
                 "invalid",
-                "{\"id\": 2, \"amount\": 20}");
-        String address = queryText("SHOW sonmar.metadata_address");
-        Map<String, Object> layout = StoredSources.readLayout(address, name, false);
+                "{\"id\": 3}");
+        StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), name, 4, 1);
         for (String change : changes.split(", ", -1)) {
             cluster.execute("ALTER TABLE " + name + " " + change);
         }
-        for (int attempt = 0; attempt < 2; attempt++) {
-            StoredSources.writePendingBatch(address, name, 4, layout);
-            cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = false)");
+        waitForRecords(name, 4);
+        assertThat(queryText("SELECT * FROM " + name + " ORDER BY id")).isEqualTo(expectedRows);
+        assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
+                .isEqualTo(expectedErrors);
+        assertRejectedCountIsExact(name);
+    }
 
-            assertThat(queryText("SELECT * FROM " + name + " ORDER BY 1")).isEqualTo(expectedRows);
-            assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
-                    .isEqualTo(expectedErrors);
+    /** Every second column refuses the values. */
+    @Test
+    void aRecordIsLoadedOrRejectedOnceBesideColumnSwaps() throws Exception {
+        createTableAndTopic("swapped", "id bigint, amount bigint");
+        createSource("swapped", "");
+        int swapCount = 10;
+        int recordCount = 50_000;
+        for (int swap = 0; swap < swapCount; swap++) {
+            broker.sendRecords(IntStream.range(0, recordCount / swapCount)
+                    .mapToObj(_ -> new ProducerRecord<>("swapped", "{\"amount\": 70000}")));
+            cluster.execute(
+                    "BEGIN; ALTER TABLE swapped RENAME amount TO amount_%d; ALTER TABLE swapped ADD amount %s; COMMIT"
+                            .formatted(swap, swap % 2 == 0 ? "smallint" : "bigint"));
         }
+        waitForRecords("swapped", recordCount);
+        assertThat(
+                        queryText(
+                                "SELECT (SELECT count(*) FROM swapped) + count(*), count(*) = count(DISTINCT kafka_offset) FROM swapped_errors"))
+                .isEqualTo(recordCount + " t");
+        assertRejectedCountIsExact("swapped");
     }
 
-    @Test
-    void columnSwapRejectsNoLoadedRecordOfAPendingBatch() throws Exception {
-        narrowColumnOfPendingBatch("narrowed");
-
-        assertThat(queryText("SELECT id FROM narrowed")).isEqualTo("0");
-        assertThat(queryText("SELECT min(kafka_offset) > 0 FROM narrowed_errors"))
-                .isEqualTo("t");
-    }
-
-    @Test
-    @ExpectedToFail(value = "the count is stored before the second decoding", withExceptions = AssertionError.class)
-    void rejectedCountIncludesTheRecordsThatAColumnSwapRejects() throws Exception {
-        narrowColumnOfPendingBatch("recounted");
-
-        assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'recounted'"))
-                .isEqualTo(queryText("SELECT count(*) FROM recounted_errors"));
-    }
-
-    /** Completes a partly stored batch of a new source {@code name} after a swap to a type that refuses its values. */
-    private void narrowColumnOfPendingBatch(String name) throws Exception {
-        createTableAndTopic(name, "id bigint PRIMARY KEY, amount bigint");
-        createSource(name, ", paused = true");
-        int recordCount = 50;
-        broker.sendValues(
-                name,
-                0,
-                IntStream.range(0, recordCount)
-                        .mapToObj("{\"id\": %d, \"amount\": 70000}"::formatted)
-                        .toArray(String[]::new));
-        String address = queryText("SHOW sonmar.metadata_address");
-        Map<String, Object> layout = StoredSources.readLayout(address, name, false);
-        // Only the shard of the first record gets the batch's sequence.
-        StoredSources.writePendingBatch(address, name, 1, layout);
-        cluster.execute(
-                "ALTER KAFKA SOURCE " + name + " SET (paused = true)",
-                "ALTER TABLE " + name + " RENAME amount TO old_amount",
-                "ALTER TABLE " + name + " ADD amount smallint");
-        StoredSources.writePendingBatch(address, name, recordCount, layout);
-        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+    private static void assertRejectedCountIsExact(String name) throws SQLException {
+        assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'"))
+                .isEqualTo(queryText("SELECT count(*) FROM " + name + "_errors"));
     }
 
     @Test
@@ -307,21 +267,6 @@ class KafkaSourceTest extends KafkaFixture {
         assertThat(readGatewayLogs() + readMetadataFiles())
                 .contains("${secret:login}")
                 .doesNotContain("broker-secret", KafkaBroker.KEY_STORE_PASSWORD);
-    }
-
-    @Test
-    void aBatchStoresNoCopyOfAnUnchangedTableDefinition() throws Exception {
-        createTableAndTopic("wide", "id bigint, counted_column text");
-        createSource("wide", "");
-        Set<Integer> copyCounts = new HashSet<>();
-        for (int batchCount = 1; batchCount <= 3; batchCount++) {
-            broker.sendValues("wide", 0, "{\"id\": 1}");
-            waitForRecords("wide", batchCount);
-            copyCounts.add(Splitter.on("counted_column")
-                    .splitToList(readMetadataFiles())
-                    .size());
-        }
-        assertThat(copyCounts).hasSize(1);
     }
 
     private static String readMetadataFiles() throws IOException {

@@ -63,7 +63,7 @@ final class ConnectJsonReader {
 
     /** Estimates the heap of a tree, which takes many times the bytes of a short value, and throws at {@link #MAX_TREE_BYTES}. */
     private static final class BoundedTreeParser extends JsonParserDelegate {
-        /** Admits both images of a row with an array of 8 MiB. It does not depend on the heap, so that every attempt of a batch rejects the same records. */
+        /** Admits both images of a row with an array of 8 MiB. It does not depend on the heap, so that every gateway rejects the same records. */
         private static final long MAX_TREE_BYTES = 256 << 20;
 
         private long treeBytes;
