@@ -320,7 +320,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     /** Returns null after repairing a difference between the catalog and the barriers; the caller starts over. */
     private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned, CutRound round, Runnable closeListener) {
         Catalog catalog = pinned.catalog();
-        if (round.barrierVersion() > catalog.getContentVersion()) {
+        if (hasLaterBarrier(round, catalog)) {
             if (catalogStore.getCached().getVersion() < round.barrierVersion()) {
                 catalogStore.readAtLeast(round.barrierVersion());
             }
@@ -341,6 +341,10 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 pinned.pin(),
                 round.tableVersions(),
                 closeListener);
+    }
+
+    private static boolean hasLaterBarrier(CutRound round, Catalog catalog) {
+        return round.barrierVersion() > catalog.getContentVersion();
     }
 
     private CutRound awaitRound(CompletableFuture<CutRound> pendingRound) {

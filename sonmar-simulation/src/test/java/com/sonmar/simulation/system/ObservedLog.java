@@ -41,7 +41,8 @@ final class ObservedLog {
         if (request instanceof ReadRequest read && reply instanceof ClientProtocol.ReadReply result) {
             for (ClientProtocol.PositionedEntry served : result.entries()) {
                 Entry first = shards.get(read.shard()).computeIfAbsent(served.position(), _ -> toEntry(served));
-                if (first.checksum() != EntryCodec.getStoredChecksum(served.entry())) {
+                if (first.checksum() != EntryCodec.getStoredChecksum(served.entry())
+                        || first.data().catalogVersion() != served.catalogVersion()) {
                     divergentPositions.add("position " + served.position() + " of shard " + read.shard());
                 }
             }
@@ -99,7 +100,7 @@ final class ObservedLog {
                 new DataEntry(
                         served.position(),
                         header.tableId(),
-                        header.catalogVersion(),
+                        served.catalogVersion(),
                         header.rowCount(),
                         EntryCodec.copyPayload(served.entry())),
                 EntryCodec.getStoredChecksum(served.entry()),

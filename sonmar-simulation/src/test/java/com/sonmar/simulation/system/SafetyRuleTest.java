@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Splitter;
+import com.sonmar.log.CutPositions;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.simulation.agent.MethodReplacement;
 import com.sonmar.simulation.environment.Seeds;
 import com.sonmar.simulation.log.LateAcknowledgementTest;
 import com.sonmar.simulation.log.LogSimulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -89,21 +92,51 @@ class SafetyRuleTest {
                 new SafetyRule(
                         "a leader deduplicates retries",
                         SYSTEM,
-                        "logserver.replication.ChainHistory#findRecord",
+                        "logserver.commit.RecordWriter#findRecentOutcome",
                         _ -> null,
                         "P2"),
                 new SafetyRule(
                         "an update conflicts with a change of its key",
                         SYSTEM,
-                        "logserver.replication.ConflictWindow#hasConflict",
+                        "logserver.commit.ConflictWindow#hasConflict",
                         _ -> false,
                         "P1"),
                 new SafetyRule(
-                        "a cut uses the highest barrier version",
+                        "a cut has the version of the last barrier",
                         SYSTEM,
-                        "log.CutRound#getMaxBarrierVersion",
-                        _ -> 0,
+                        "coordinator.LogCutResolver#hasLaterBarrier",
+                        _ -> false,
                         "P1|P3"),
+                new SafetyRule(
+                        "a pending change takes effect only with its record",
+                        SYSTEM,
+                        "metadata.zookeeper.PendingChanges#isCommitted",
+                        _ -> true,
+                        "P6"),
+                new SafetyRule(
+                        "a pending change is aborted only by a barrier",
+                        SYSTEM,
+                        "metadata.zookeeper.PendingChanges#isCommitted",
+                        _ -> false,
+                        "P6"),
+                new SafetyRule(
+                        "a pending change blocks the catalog",
+                        SYSTEM,
+                        "metadata.zookeeper.PendingChanges#checkNoPendingChange",
+                        _ -> List.of(),
+                        "P6|P5"),
+                new SafetyRule(
+                        "a reader finishes the pending change of a barrier",
+                        toSimulation(SystemScenarioTest::readerFinishesTheReloadOfAPausedGateway),
+                        "metadata.zookeeper.PendingChanges#resolveVersion",
+                        _ -> null,
+                        "an audit beside the paused gateway"),
+                new SafetyRule(
+                        "a snapshot ends at a cut",
+                        SYSTEM,
+                        "tiering.RoundPlanner#findEndCut",
+                        SafetyRuleTest::advanceOneShard,
+                        "P6.*the snapshot"),
                 new SafetyRule(
                         "a commit is checked against the head",
                         toSimulation(SystemScenarioTest::commitWithALostReplyIsNotRepeatedAfterAnImport),
@@ -157,6 +190,18 @@ class SafetyRuleTest {
             assertThatThrownBy(() -> Seeds.runSeeds(0, rule.getSeedCount(), rule::runSeed))
                     .hasMessageFindingMatch(rule.expectedViolation());
         }
+    }
+
+    /** Returns the end of a tiering round that reads only the first shard with new entries. */
+    @SuppressWarnings("unchecked")
+    private static CutPositions advanceOneShard(Object[] arguments) {
+        List<Long> positions = new ArrayList<>((List<Long>) arguments[2]);
+        CutPositions target = (CutPositions) arguments[3];
+        IntStream.range(0, positions.size())
+                .filter(shard -> positions.get(shard) < target.positions().get(shard))
+                .findFirst()
+                .ifPresent(shard -> positions.set(shard, target.positions().get(shard)));
+        return new CutPositions(positions, target.barrierVersion());
     }
 
     /** For an interleaving that is too rare under random faults. */

@@ -34,6 +34,7 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.Planner;
 import com.sonmar.tiering.importer.ChangedFilePolicy;
@@ -106,12 +107,16 @@ final class SimulatedGateway implements AutoCloseable {
                 Map.of());
     }
 
-    /** Runs a statement that returns no rows, and returns its command tag. */
+    /** Runs a message whose statements return no rows, and returns the last command tag. */
     String execute(Map<String, String> sessionSettings, String sql) {
         try (GatewaySession session = openSession(User.ADMIN.name(), sessionSettings)) {
-            var completion =
-                    (StatementResult.Completion) session.parse(sql).getFirst().execute(List.of());
-            return session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag();
+            List<SessionStatement> statements = session.parse(sql);
+            String tag = "";
+            for (int index = 0; index < statements.size(); index++) {
+                session.setMoreStatements(index < statements.size() - 1);
+                tag = ((StatementResult.Completion) statements.get(index).execute(List.of())).tag();
+            }
+            return session.hasWriteGroup() ? session.commitWriteGroup().getLast() : tag;
         }
     }
 

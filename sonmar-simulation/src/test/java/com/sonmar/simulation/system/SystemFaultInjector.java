@@ -33,7 +33,9 @@ final class SystemFaultInjector {
                     "PUT .*/log/",
                     "LIST ",
                     "DELETE ",
-                    "log.append",
+                    "log.stage",
+                    "log.commit",
+                    "log.write-barrier",
                     "log.cut",
                     "log.trim",
                     "worker")

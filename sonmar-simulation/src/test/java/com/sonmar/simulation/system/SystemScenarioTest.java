@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SystemScenarioTest {
     private static final String LEASED_COMMIT = "write /sonmar/catalog .*task-leases";
     private static final Duration BEYOND_RETENTION = SystemCluster.CUT_RETENTION.multipliedBy(3);
+    private static final Duration MAX_DELAY_BY_A_GATEWAY = Duration.ofMillis(500);
 
     private SystemCluster cluster;
     private RecordingClient client;
@@ -256,6 +257,51 @@ class SystemScenarioTest {
     }
 
     @Test
+    void readerFinishesTheReloadOfAPausedGateway() {
+        runScenario(Map.of("tiering.expiry-interval", "1h"), () -> {
+            HeldRequest proposal = startReload();
+            HeldRequest finish = triggers.holdNextRequest("gateway-0 write /sonmar/catalog /sonmar/catalog/");
+            proposal.release();
+            finish.waitForSender();
+
+            long startNanos = cluster.scheduler.getNanos();
+            assertThat(client.runAudit(otherGateway))
+                    .as("an audit beside the paused gateway")
+                    .isTrue();
+
+            assertThat(Duration.ofNanos(cluster.scheduler.getNanos() - startNanos))
+                    .as("the duration of an audit beside the paused gateway")
+                    .isLessThan(MAX_DELAY_BY_A_GATEWAY);
+            assertThat(listReloadedAmounts()).containsOnly(1L);
+            finish.release();
+        });
+    }
+
+    @Test
+    void schemaChangeAbortsTheReloadOfAPausedGateway() {
+        runScenario(() -> {
+            HeldRequest proposal = startReload();
+            triggers.addTrigger(
+                    Pattern.compile("gateway-0 log.(cut|commit)"),
+                    host -> host.getProcess().pause(BEYOND_RETENTION));
+            proposal.release();
+            Futures.sleep(Duration.ofMillis(100));
+            assertThat(cluster.datacenter.zooKeeper.listChildren("/sonmar")).contains("pending-change");
+
+            long startNanos = cluster.scheduler.getNanos();
+            assertThat(client.execute("ALTER TABLE events ADD COLUMN note bigint", otherGateway))
+                    .isTrue();
+
+            assertThat(Duration.ofNanos(cluster.scheduler.getNanos() - startNanos))
+                    .isLessThan(MAX_DELAY_BY_A_GATEWAY);
+            assertThat(client.runAudit(otherGateway)).isTrue();
+            assertThat(listReloadedAmounts()).containsOnly(0L);
+            Futures.sleep(BEYOND_RETENTION.multipliedBy(2));
+            client.retryUntilSuccess("an audit", client::runAudit);
+        });
+    }
+
+    @Test
     void untieredRowsOutlastManyRetentionPeriods() {
         runScenario(() -> {
             callProcedures(ORDERS, "pause_tiering");
@@ -379,6 +425,25 @@ class SystemScenarioTest {
     private void insertRows(String table, long... ids) {
         assertThat(client.insertRows(table, Longs.asList(ids), List.of(gateway)))
                 .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    /** Returns once {@link #gateway} is about to store the pending change of a TRUNCATE and its load. */
+    private HeldRequest startReload() {
+        TransactionWorkload transactions = new TransactionWorkload(cluster.scheduler, client, () -> List.of(gateway));
+        transactions.createTables();
+        assertThat(client.runAudit(otherGateway)).isTrue();
+        HeldRequest proposal = triggers.holdNextRequest("gateway-0 write /sonmar/catalog /sonmar/pending-change");
+        var _ = cluster.client.submit(() -> transactions.truncateAndLoad(List.of(gateway)));
+        proposal.waitForSender();
+        return proposal;
+    }
+
+    private List<Long> listReloadedAmounts() {
+        long tableIndex = TransactionWorkload.NAMES.indexOf(TransactionWorkload.RELOADS);
+        return client.history.audits.getLast().result().rows().stream()
+                .filter(row -> row.getFirst() == tableIndex)
+                .map(List::getLast)
+                .toList();
     }
 
     private void isolateFromMetadata(RoleHost host) {
