@@ -62,6 +62,7 @@ public final class LogServer {
     private volatile long writableNodeCount;
     private volatile long walBytes;
     private volatile long ledShardCount;
+    private volatile boolean isCommitLeader;
     private volatile double idempotencyUsage;
     private boolean isStopped;
 
@@ -125,6 +126,7 @@ public final class LogServer {
         Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.writable.nodes", () -> writableNodeCount).register(context.meters());
         Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
+        Gauge.builder("sonmar.log.commit.leader", () -> isCommitLeader ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.idempotency.usage", () -> idempotencyUsage).register(context.meters());
     }
 
@@ -237,7 +239,12 @@ public final class LogServer {
                 .filter(PeerProtocol.NodeStatus::isWritable)
                 .count();
         walBytes = context.wal().getUsedBytes();
-        ledShardCount = shards.getKnownShards().stream().filter(Shard::isLeader).count();
+        isCommitLeader =
+                shards.findShard(shardCount - 1) instanceof Shard<?> commitShard && commitShard.findRole() != null;
+        ledShardCount = IntStream.range(0, shardCount - 1)
+                .mapToObj(shards::findShard)
+                .filter(shard -> shard != null && shard.isLeader())
+                .count();
         idempotencyUsage = (double) context.store().getHeapBytes()
                 / context.options().keys().maxHeapBytes();
     }

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitFollower {
     private static final Duration POLL_WAIT = Duration.ofMillis(250);
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A poll that may have to wait for a disk. */
+    private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
     /** The index stays current for this many failure timeouts without a reply, which covers a failover. */
@@ -75,9 +78,16 @@ public final class CommitFollower {
                 index.getRecordEnd(), index.isCurrent() || index.findState() == null ? POLL_WAIT : Duration.ZERO);
         context.loop()
                 .handleResult(
-                        source.name().equals(context.self().name())
+                        source.equals(context.self())
                                 ? localReader.readRecords(request)
-                                : context.rpc().call(source.address(), PeerProtocol.FOLLOW, request, POLL_TIMEOUT),
+                                : context.rpc()
+                                        .call(
+                                                source.address(),
+                                                PeerProtocol.FOLLOW,
+                                                request,
+                                                index.isCurrent()
+                                                        ? context.options().failureTimeout()
+                                                        : REPLAY_TIMEOUT),
                         reply -> {
                             if (pollGeneration == generation) {
                                 onReply(reply, sources.size());

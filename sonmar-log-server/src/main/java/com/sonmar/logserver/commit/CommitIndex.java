@@ -131,7 +131,7 @@ public final class CommitIndex {
             positionMaps = record.positions().stream().map(PositionMap::new).toList();
         } else {
             state.applyRecord(record, recordEnd, loop.getNanos());
-            listParts(record)
+            record.parts()
                     .forEach(part -> positionMaps.get(part.staged().shard()).addPart(part));
         }
         for (int shard : record.retention().floorsByShard().keySet()) {
@@ -141,11 +141,6 @@ public final class CommitIndex {
             sampledPositionsByIndex.put(recordEnd, Longs.toArray(record.positions()));
         }
         recordEnd++;
-    }
-
-    /** Returns the parts in the order of their positions. */
-    private static List<CommitRecord.Part> listParts(CommitRecord record) {
-        return record.parts();
     }
 
     /** Returns an index before which no record satisfies {@code isReached}, which holds for all records from some one on. */

@@ -10,10 +10,8 @@ import com.sonmar.logserver.replication.EntryReader;
 import com.sonmar.logserver.replication.Leader;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.logserver.replication.Shard;
-import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.LogKind;
-import com.sonmar.rpc.ReplyReservation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,11 +70,7 @@ public record RecordReader(EntryReader reader, CommitIndex index, Supplier<Shard
     private CompletableFuture<PeerProtocol.FollowReply> readRange(
             ShardRecord record, long epoch, long fromIndex, long endIndex) {
         EntryKey firstKey = new EntryKey(LogKind.ENTRIES, record.shard(), epoch, fromIndex);
-        return reader.readCommitted(
-                        firstKey,
-                        EpochLog.Selection.ofRange(fromIndex, endIndex),
-                        MAX_READ_BYTES,
-                        ReplyReservation.UNLIMITED)
+        return reader.readRecords(firstKey, endIndex, MAX_READ_BYTES)
                 .thenApply(entries -> new PeerProtocol.FollowReply(
                         epoch, entries, epoch == record.epoch().number() && fromIndex + entries.size() == endIndex));
     }

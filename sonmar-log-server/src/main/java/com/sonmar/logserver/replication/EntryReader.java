@@ -58,6 +58,23 @@ public final class EntryReader {
                 });
     }
 
+    /** Is like {@link #readCommitted}, for the commit records from {@code firstKey} to {@code endPosition}. */
+    public CompletableFuture<List<byte[]>> readRecords(EntryKey firstKey, long endPosition, int maxBytes) {
+        CompletableFuture<List<byte[]>> copies = new CompletableFuture<>();
+        if (store.findLog(firstKey) instanceof EpochLog log) {
+            log.readSummaryCopies(firstKey.position(), endPosition, maxBytes, copies::complete);
+        } else {
+            copies.complete(List.of());
+        }
+        return copies.thenCompose(entries -> entries.isEmpty()
+                ? readCommitted(
+                        firstKey,
+                        EpochLog.Selection.ofRange(firstKey.position(), endPosition),
+                        maxBytes,
+                        ReplyReservation.UNLIMITED)
+                : copies);
+    }
+
     private CompletableFuture<List<byte[]>> readEntries(
             EntryKey firstKey, EpochLog.Selection selection, int maxBytes, ReplyReservation reservation) {
         EpochLog log = store.findLog(firstKey);

@@ -1,11 +1,14 @@
 package com.sonmar.logserver.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.RangeSet;
 import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.LogId;
 import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.logserver.wal.ReplayTarget.VerifiedEntry;
 import com.sonmar.logserver.wal.WriteAheadLog;
@@ -16,9 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -249,6 +254,31 @@ public final class EpochLog {
                     locations.forEach(this::forgetCorruptEntry);
                     callback.accept(listEntries(keys, entries));
                 },
+                failure -> {
+                    throw failure;
+                });
+    }
+
+    /**
+     * Passes consecutive commit records from {@code fromPosition} on to {@code callback}, if the summaries of unverified segments have
+     * them. A start thus replays the records without a scan of the parts between them.
+     */
+    public void readSummaryCopies(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
+        if (index.findUnverifiedSegment(fromPosition) == null) {
+            callback.accept(List.of());
+            return;
+        }
+        Iterator<Integer> segmentIds = LongStream.range(fromPosition, endPosition)
+                .mapToObj(position -> Optional.ofNullable(index.findUnverifiedSegment(position)))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .iterator();
+        loop.handleResult(
+                wal.readSummaryCopies(new LogId(kind, shard, epoch), segmentIds, maxBytes),
+                copies -> callback.accept(LongStream.range(fromPosition, endPosition)
+                        .takeWhile(copies::containsKey)
+                        .mapToObj(position -> requireNonNull(copies.get(position)))
+                        .toList()),
                 failure -> {
                     throw failure;
                 });

@@ -90,7 +90,9 @@ final class SegmentPool {
 
     /** Accounts for the growth of a file, unless it would use the last quarter of the reserve. */
     boolean tryAllocate(long byteCount) {
-        if (byteCount > 0 && usableBytes - byteCount < Math.min(options.minFreeBytes() / 4, MAX_UNTOUCHED_BYTES)) {
+        long untouchedBytes = Math.min(options.minFreeBytes() / 4, MAX_UNTOUCHED_BYTES);
+        // The margin is for the growth of the shard record files.
+        if (byteCount > 0 && usableBytes - byteCount < untouchedBytes + untouchedBytes / 8) {
             return false;
         }
         usableBytes -= byteCount;

@@ -5,17 +5,19 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.codec.Checksums;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a start reads in place of a closed segment. Its file holds the length of this record, the record, and each
- * log's idempotency keys. It is derived from the segment alone, so a missing or corrupt one costs only a scan.
+ * log's idempotency keys and commit records. It is derived from the segment alone, so a missing or corrupt one costs only a scan.
  *
  * @param salt ties the summary to one use of the segment's file
  */
@@ -25,13 +27,23 @@ record SegmentSummary(long salt, List<LogSummary> logs) {
     /** The JDK copies a heap buffer through a per-thread direct buffer of the write's size. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
 
-    record LogContent(LogId id, RangeSet<Long> positions, byte[] state, byte[] keys) {}
+    record LogContent(LogId id, RangeSet<Long> positions, byte[] state, byte[] keys, byte[] copies) {}
+
+    /** Commit records, which lie between the parts of a segment, and which every start reads. */
+    record EntryCopies(Map<Long, byte[]> entriesByPosition) {}
 
     record PositionRange(long start, long end) {}
 
-    /** {@code keysOffset} counts from the end of the record. */
+    /** {@code keysOffset} counts from the end of the record. The {@link EntryCopies}, if any, follow the keys. */
     record LogSummary(
-            LogId id, List<PositionRange> ranges, byte[] state, int keysOffset, int keysBytes, int keysChecksum) {
+            LogId id,
+            List<PositionRange> ranges,
+            byte[] state,
+            int keysOffset,
+            int keysBytes,
+            int keysChecksum,
+            int copiesBytes,
+            int copiesChecksum) {
         RangeSet<Long> toPositions() {
             return ranges.stream()
                     .map(range -> Range.closedOpen(range.start, range.end))
@@ -39,15 +51,26 @@ record SegmentSummary(long salt, List<LogSummary> logs) {
         }
 
         byte[] readKeys(Disk disk, String fileName) throws IOException {
-            byte[] keys = new byte[keysBytes];
+            return readSection(disk, fileName, keysOffset, keysBytes, keysChecksum);
+        }
+
+        EntryCopies readCopies(Disk disk, String fileName) throws IOException {
+            return MessageCodec.decode(
+                    readSection(disk, fileName, keysOffset + keysBytes, copiesBytes, copiesChecksum),
+                    EntryCopies.class);
+        }
+
+        private byte[] readSection(Disk disk, String fileName, int offset, int byteCount, int checksum)
+                throws IOException {
+            byte[] section = new byte[byteCount];
             disk.read(
                     fileName,
-                    (long) Integer.BYTES + readRecordLength(disk, fileName) + keysOffset,
-                    ByteBuffer.wrap(keys));
-            if (Checksums.computeCrc32c(keys, 0, keys.length) != keysChecksum) {
-                throw SqlState.DATA_CORRUPTED.toException("the keys of %s in %s have a wrong checksum", id, fileName);
+                    (long) Integer.BYTES + readRecordLength(disk, fileName) + offset,
+                    ByteBuffer.wrap(section));
+            if (Checksums.computeCrc32c(section, 0, section.length) != checksum) {
+                throw SqlState.DATA_CORRUPTED.toException("a section of %s in %s has a wrong checksum", id, fileName);
             }
-            return keys;
+            return section;
         }
     }
 
@@ -59,13 +82,21 @@ record SegmentSummary(long salt, List<LogSummary> logs) {
                     .map(range -> new PositionRange(range.lowerEndpoint(), range.upperEndpoint()))
                     .toList();
             int checksum = Checksums.computeCrc32c(content.keys, 0, content.keys.length);
-            logs.add(new LogSummary(content.id, ranges, content.state, keysEnd, content.keys.length, checksum));
-            keysEnd += content.keys.length;
+            logs.add(new LogSummary(
+                    content.id,
+                    ranges,
+                    content.state,
+                    keysEnd,
+                    content.keys.length,
+                    checksum,
+                    content.copies.length,
+                    Checksums.computeCrc32c(content.copies, 0, content.copies.length)));
+            keysEnd += content.keys.length + content.copies.length;
         }
         byte[] summary = ChecksummedCodec.encodeObject(new SegmentSummary(salt, logs));
         ByteBuffer file = ByteBuffer.allocate(Integer.BYTES + summary.length + keysEnd);
         file.putInt(summary.length).put(summary);
-        contents.forEach(content -> file.put(content.keys));
+        contents.forEach(content -> file.put(content.keys).put(content.copies));
         return file.array();
     }
 

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.RangeSet;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.ReplayTarget.VerifiedEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +29,11 @@ import org.slf4j.LoggerFactory;
 final class SegmentVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentVerifier.class);
 
-    private record Task(Segment segment, Map<LogId, RangeSet<Long>> positionsByLog, ReplayTarget target) {}
+    private record Task(
+            Segment segment,
+            Map<LogId, RangeSet<Long>> positionsByLog,
+            Map<LogId, SegmentSummary.LogSummary> logsWithCopies,
+            ReplayTarget target) {}
 
     private final EventLoop loop;
     private final Disk disk;
@@ -41,9 +47,13 @@ final class SegmentVerifier {
         this.executor = executor;
     }
 
-    void addSegment(Segment segment, Map<LogId, RangeSet<Long>> positionsByLog, ReplayTarget target) {
+    void addSegment(
+            Segment segment,
+            Map<LogId, RangeSet<Long>> positionsByLog,
+            Map<LogId, SegmentSummary.LogSummary> logsWithCopies,
+            ReplayTarget target) {
         positionsByLog.forEach((log, positions) -> target.addUnverifiedEntries(log, segment.id, positions));
-        tasksBySegment.put(segment.id, new Task(segment, positionsByLog, target));
+        tasksBySegment.put(segment.id, new Task(segment, positionsByLog, logsWithCopies, target));
     }
 
     boolean isFinished() {
@@ -57,6 +67,39 @@ final class SegmentVerifier {
     /** The segment must be unverified. */
     void runAfterVerification(int segmentId, Runnable callback) {
         callbacksBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>()).add(callback);
+    }
+
+    /**
+     * Reads the copies of the entries of {@code log} in the summaries of unverified segments. It stops after {@code maxBytes}, or at a
+     * summary that has no intact copies.
+     */
+    CompletableFuture<Map<Long, byte[]>> readCopies(LogId log, Iterator<Integer> segmentIds, int maxBytes) {
+        Map<Integer, SegmentSummary.LogSummary> summariesBySegment = new LinkedHashMap<>();
+        for (long byteCount = 0; byteCount < maxBytes && segmentIds.hasNext(); ) {
+            Task task = requireNonNull(tasksBySegment.get(segmentIds.next()));
+            SegmentSummary.LogSummary summary = task.logsWithCopies.get(log);
+            if (summary == null) {
+                break;
+            }
+            byteCount += summariesBySegment.put(task.segment.id, summary) == null ? summary.copiesBytes() : 0;
+        }
+        return summariesBySegment.isEmpty()
+                ? CompletableFuture.completedFuture(Map.of())
+                : CompletableFuture.supplyAsync(() -> readSummaries(summariesBySegment), executor);
+    }
+
+    private Map<Long, byte[]> readSummaries(Map<Integer, SegmentSummary.LogSummary> summariesBySegment) {
+        Map<Long, byte[]> entries = new HashMap<>();
+        try {
+            for (Map.Entry<Integer, SegmentSummary.LogSummary> summary : summariesBySegment.entrySet()) {
+                entries.putAll(summary.getValue()
+                        .readCopies(disk, Segment.getSummaryName(summary.getKey()))
+                        .entriesByPosition());
+            }
+        } catch (IOException | SonmarException e) {
+            LOGGER.warn("ignoring a summary's commit records: {}", e.toString());
+        }
+        return entries;
     }
 
     /** Verifies all segments. It is called once, after the last one was added. */

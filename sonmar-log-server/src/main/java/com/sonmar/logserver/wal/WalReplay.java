@@ -5,6 +5,7 @@ import com.sonmar.common.error.SonmarException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ record WalReplay(
         SegmentPool pool,
         SegmentVerifier verifier,
         Function<LogKind, StateBuilder> stateBuilderFactory,
+        int segmentBytes,
         ReplayTarget target) {
     private static final Logger LOGGER = LoggerFactory.getLogger(WalReplay.class);
 
@@ -66,6 +68,7 @@ record WalReplay(
     private boolean tryRestoreSummary(Segment segment) {
         String fileName = Segment.getSummaryName(segment.id);
         Map<LogId, RangeSet<Long>> positionsByLog = new LinkedHashMap<>();
+        Map<LogId, SegmentSummary.LogSummary> logsWithCopies = new HashMap<>();
         try {
             SegmentSummary summary = SegmentSummary.readFile(disk, fileName);
             if (summary.salt() != segment.salt) {
@@ -74,6 +77,9 @@ record WalReplay(
             for (SegmentSummary.LogSummary log : summary.logs()) {
                 target.restoreState(log.id(), log.state(), () -> log.readKeys(disk, fileName));
                 positionsByLog.put(log.id(), log.toPositions());
+                if (log.copiesBytes() > 0) {
+                    logsWithCopies.put(log.id(), log);
+                }
             }
         } catch (IOException | SonmarException e) {
             LOGGER.warn("ignoring torn or corrupt {}: {}", fileName, e.toString());
@@ -81,14 +87,14 @@ record WalReplay(
         }
         positionsByLog.forEach(
                 (log, positions) -> positions.asRanges().forEach(range -> segment.addPositions(log, range)));
-        verifier.addSegment(segment, positionsByLog, target);
+        verifier.addSegment(segment, positionsByLog, logsWithCopies, target);
         return true;
     }
 
     private void scanSegment(Segment segment) throws IOException {
         // After a process crash the page cache still shows writes that were never forced.
         disk.force(segment.fileName);
-        SummaryBuilder summary = new SummaryBuilder(stateBuilderFactory);
+        SummaryBuilder summary = new SummaryBuilder(stateBuilderFactory, segmentBytes);
         SegmentScanner.scanSegment(disk, segment.id, segment.salt, (key, entry, location) -> {
             segment.addEntry(key, location);
             summary.addEntry(key, entry);

@@ -109,7 +109,7 @@ public final class WriteAheadLog {
 
     /** Opens the segments, blocking, before any other call. Appends never continue a replayed segment. */
     public void replay(ReplayTarget target) throws IOException {
-        new WalReplay(disk, pool, verifier, stateBuilderFactory, target)
+        new WalReplay(disk, pool, verifier, stateBuilderFactory, options.segmentBytes(), target)
                 .replaySegments()
                 .forEach(segment -> segments.put(segment.id, segment));
         loop.execute(pool::runMaintenance);
@@ -144,6 +144,12 @@ public final class WriteAheadLog {
     /** Verifies an unverified segment ahead of the others, and then runs {@code callback}. */
     public void runAfterVerification(int segmentId, Runnable callback) {
         verifier.runAfterVerification(segmentId, callback);
+    }
+
+    /** Reads commit records from the summaries of unverified segments, by position. Some or all may be absent. */
+    public CompletableFuture<Map<Long, byte[]>> readSummaryCopies(
+            LogId log, Iterator<Integer> segmentIds, int maxBytes) {
+        return verifier.readCopies(log, segmentIds, maxBytes);
     }
 
     /** Queues an entry. Callers test {@link #isQueueFull} first. Callbacks run in the order of the appends. */
@@ -239,7 +245,7 @@ public final class WriteAheadLog {
             segment = new Segment(file.id(), random.nextLong(), file.byteCount());
             activeSegments.put(kind, segment);
             segments.put(file.id(), segment);
-            pendingSummaries.put(file.id(), new SummaryBuilder(stateBuilderFactory));
+            pendingSummaries.put(file.id(), new SummaryBuilder(stateBuilderFactory, options.segmentBytes()));
         }
         return segment;
     }

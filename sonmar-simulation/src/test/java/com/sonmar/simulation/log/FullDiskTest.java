@@ -2,9 +2,10 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
@@ -61,36 +62,37 @@ class FullDiskTest {
         }
 
         writer.trimLog();
-        assertThat(scheduler.getResult(client.append(AppendRequest.of(0, 1, 3, new byte[1000], 1))))
-                .isInstanceOf(AppendResult.Committed.class);
+        assertThat(scheduler.getResult(Commits.commitPart(
+                        client, new LogPart(0, 1, 1, new byte[1000]), CommitRequest.createBuilder(3))))
+                .isInstanceOf(CommitResult.Committed.class);
         writer.assertRetriesGetOriginalResults();
     }
 
     @Test
     void resumesWritesWhenTheKeysThatFillTheDisksExpire() {
         limitDisks(cluster.hosts);
-        while (writer.appendNewKeys(10_000) > 0) {
+        int initialCount = writer.appendNewKeys(10_000);
+        do {
             writer.trimLog();
-        }
+        } while (writer.appendNewKeys(10_000) > 0);
         writer.assertRetriesGetOriginalResults();
 
         scheduler.runFor(Duration.ofMinutes(70));
-        assertThat(writer.appendNewKeys(1000)).isEqualTo(1000);
+        assertThat(writer.appendNewKeys(10_000)).isGreaterThan(500).isGreaterThan(initialCount * 9 / 10);
     }
 
     @ParameterizedTest(name = "entries of {0} bytes")
     @ValueSource(ints = {1000, 100_000})
     void leavesRoomForATrimAfterABurstBetweenTwoHeartbeats(int payloadBytes) {
         limitDisks(cluster.hosts);
-        List<CompletableFuture<AppendResult>> calls = IntStream.range(0, 3 * CAPACITY_BYTES / payloadBytes)
-                .mapToObj(
-                        index -> client.append(AppendRequest.of(index % SHARD_COUNT, 1, 0, new byte[payloadBytes], 1)))
+        List<CompletableFuture<CommitResult>> calls = IntStream.range(0, 3 * CAPACITY_BYTES / payloadBytes)
+                .mapToObj(index -> Commits.commitPart(client, index % SHARD_COUNT, payloadBytes))
                 .toList();
 
         assertThat(calls.stream().map(scheduler::getResult))
-                .hasAtLeastOneElementOfType(AppendResult.Committed.class)
-                .hasAtLeastOneElementOfType(AppendResult.Refused.class)
-                .doesNotHaveAnyElementsOfTypes(AppendResult.Unknown.class);
+                .hasAtLeastOneElementOfType(CommitResult.Committed.class)
+                .hasAtLeastOneElementOfType(CommitResult.Refused.class)
+                .doesNotHaveAnyElementsOfTypes(CommitResult.Unknown.class);
         assertUsableBytes(cluster.hosts, RESERVE_BYTES / 4);
         writer.trimLog();
         assertThat(writer.appendNewKeys(100)).isEqualTo(100);

@@ -2,9 +2,9 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.Seeds;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A follower answers a fence, and then fsyncs an entry for a leader that does not know of the seal. */
 public class LateAcknowledgementTest {
     private static final Duration FOREVER = Duration.ofDays(1);
-    private static final AppendRequest REQUEST = AppendRequest.of(0, 1, 0, new byte[20], 1);
+    private static final LogPart PART = new LogPart(0, 1, 1, new byte[20]);
 
     /** The seeds vary the duration of the fsync. */
     @Test
@@ -35,7 +35,7 @@ public class LateAcknowledgementTest {
         LogClient client = cluster.startClient();
         cluster.waitUntilReady();
         scheduler.runFor(Duration.ofSeconds(10));
-        scheduler.getResult(client.append(REQUEST));
+        scheduler.getResult(client.stagePart(PART));
         Epoch epoch = getEpoch(cluster);
         String leaderName = epoch.getLeader().name();
         LogHost slowFollower = cluster.getHost(epoch.getFollowers().getFirst());
@@ -48,7 +48,7 @@ public class LateAcknowledgementTest {
         cluster.network.cutLink(claimantName, leaderName, FOREVER);
         slowFollower.setMaxDiskDelay(Duration.ofMillis(2900));
 
-        CompletableFuture<AppendResult> result = client.append(REQUEST);
+        CompletableFuture<StagedPart> result = client.stagePart(PART);
         scheduler.runFor(Duration.ofMillis(20));
         cluster.network.cutLink(leaderName, slowFollower.name, FOREVER);
         assertThat(scheduler.runUntil(() -> getEpoch(cluster).number() > epoch.number(), Duration.ofSeconds(10)))
@@ -56,7 +56,7 @@ public class LateAcknowledgementTest {
         cluster.network.cutLink(claimantName, slowFollower.name, FOREVER);
         long sealedEnd = getEpoch(cluster).startPosition();
 
-        assertThat(scheduler.getResult(result)).isInstanceOf(AppendResult.Committed.class);
+        assertThat(scheduler.getResult(result).index()).isEqualTo(1);
         return sealedEnd;
     }
 

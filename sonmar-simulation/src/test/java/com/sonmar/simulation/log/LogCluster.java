@@ -107,8 +107,11 @@ public final class LogCluster {
                 .isTrue();
     }
 
+    /** Returns those of the data shards and, last, the commit shard. */
     public List<ShardRecord> getRecords() {
-        return IntStream.range(0, shardCount).mapToObj(epochStore::getRecord).toList();
+        return IntStream.rangeClosed(0, shardCount)
+                .mapToObj(epochStore::getRecord)
+                .toList();
     }
 
     public LogHost getHost(Replica replica) {
@@ -132,6 +135,18 @@ public final class LogCluster {
                 .collect(Collectors.toMap(counter -> counter.getId().getTag("reason"), Counter::count));
     }
 
+    List<Map<String, byte[]>> takeSnapshots() {
+        return hosts.stream().map(host -> host.disk.takeSnapshot()).toList();
+    }
+
+    void restartWithDisks(List<Map<String, byte[]>> disks) {
+        hosts.forEach(LogHost::kill);
+        for (int index = 0; index < disks.size(); index++) {
+            hosts.get(index).disk.restoreSnapshot(disks.get(index));
+        }
+        hosts.forEach(LogHost::start);
+    }
+
     double getCopiedEntryCount() {
         return meters.counter("sonmar.log.copied.entries").count();
     }
@@ -144,6 +159,7 @@ public final class LogCluster {
         private final String zone;
         private final NodeAddress address;
         private Duration maxDiskDelay = Duration.ofMillis(2);
+        private Duration maxReadDelay = maxDiskDelay;
         private SimulatedProcess process;
         LogServer server;
 
@@ -166,7 +182,7 @@ public final class LogCluster {
                     epochStore.connect(newProcess),
                     disk,
                     diskExecutor,
-                    diskExecutor,
+                    task -> newProcess.schedule(scheduler.drawDelay(maxReadDelay), task),
                     () -> hosts.stream().map(host -> host.address).toList(),
                     meters);
             Member member = new Member(name, Role.LOG, scheduler.random.nextLong(), zone, address, address);
@@ -205,6 +221,11 @@ public final class LogCluster {
 
         void setMaxDiskDelay(Duration delay) {
             maxDiskDelay = delay;
+            maxReadDelay = delay;
+        }
+
+        void setMaxReadDelay(Duration delay) {
+            maxReadDelay = delay;
         }
 
         boolean isRunning() {

@@ -3,10 +3,11 @@ package com.sonmar.simulation.log;
 import static com.sonmar.simulation.environment.SimulatedDisk.flipBit;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
-import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.LogPart;
+import com.sonmar.log.LogRegister;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RefusalReason;
@@ -69,28 +70,33 @@ class LogRestartTest {
     void knowsWritesAndBarriersOfUnverifiedSegments() {
         appendLargeEntries(ENTRY_COUNT);
         scheduler.getResult(client.writeBarrier(5));
-        List<AppendRequest> requests = List.of(
-                createRequest().withIdempotentPart(new IdempotentPart("load", 0)),
-                createRequest().withIdempotentPart(IdempotentPart.ofStream("topic", 7)));
-        List<AppendResult> results = requests.stream().map(this::append).toList();
+        CommitRequest keyedRequest = CommitRequest.createBuilder(5)
+                .addOutcome("load", new byte[1])
+                .addRegister(new LogRegister("topic", 1, new byte[] {7}))
+                .buildRequest();
+        scheduler.getResult(client.commit(keyedRequest));
+        CommitRequest unansweredRequest = CommitRequest.createBuilder(5)
+                .addParts(List.of(scheduler.getResult(client.stagePart(new LogPart(0, 1, 1, new byte[10])))))
+                .buildRequest();
         cluster.hosts.forEach(host -> cluster.network.cutLink(host.name, "client-2", Duration.ofSeconds(3)));
         long position = getEnd();
-        CompletableFuture<AppendResult> unansweredCall = cluster.startClient().append(createRequest());
+        CompletableFuture<CommitResult> unansweredCall = cluster.startClient().commit(unansweredRequest);
         scheduler.runFor(Duration.ofSeconds(1));
-        assertThat(append(AppendRequest.of(0, 1, 5, new byte[PAYLOAD_BYTES], 1)))
-                .isEqualTo(new AppendResult.Committed(position + 1, 1));
+        Commits.assertCommittedUpTo(commitPart(5, new byte[PAYLOAD_BYTES]), position + 2);
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(unansweredCall).isNotDone();
 
         cluster.hosts.forEach(host -> host.setMaxDiskDelay(Duration.ofMillis(500)));
         restartAllHosts();
 
-        assertThat(requests.stream().map(this::append)).isEqualTo(results);
-        assertThat(scheduler.getResult(unansweredCall)).isEqualTo(new AppendResult.Committed(position, 1));
-        assertThat(append(AppendRequest.of(0, 1, 4, new byte[1], 1)))
-                .isInstanceOfSatisfying(
-                        AppendResult.Refused.class,
-                        refusal -> assertThat(refusal.reason()).isEqualTo(RefusalReason.STALE_CATALOG));
+        assertThat(scheduler.getResult(client.commit(keyedRequest))).isInstanceOf(CommitResult.Duplicate.class);
+        assertThat(scheduler
+                        .getResult(client.readRegister("topic"))
+                        .orElseThrow()
+                        .value())
+                .containsExactly(7);
+        Commits.assertCommittedUpTo(scheduler.getResult(unansweredCall), position + 2);
+        Commits.assertRefused(commitPart(4, new byte[1]), RefusalReason.STALE_CATALOG);
         assertThat(cluster.hosts).noneMatch(LogHost::isReady);
     }
 
@@ -98,7 +104,7 @@ class LogRestartTest {
     void becomesReadyOnlyAfterItHasRepairedCorruptEntries() {
         appendLargeEntries(ENTRY_COUNT);
         byte[] markedPayload = flipBit(new byte[PAYLOAD_BYTES], PAYLOAD_BYTES - 1);
-        append(AppendRequest.of(0, 1, 0, markedPayload, 1));
+        commitPart(0, markedPayload);
         appendLargeEntries(1);
         for (LogHost host : cluster.hosts) {
             host.losePower();
@@ -179,10 +185,6 @@ class LogRestartTest {
         host.disk.restoreSnapshot(files);
     }
 
-    private static AppendRequest createRequest() {
-        return AppendRequest.of(0, 1, 5, new byte[10], 1);
-    }
-
     private void restartAllHosts() {
         cluster.hosts.forEach(LogHost::losePower);
         cluster.hosts.forEach(LogHost::start);
@@ -194,14 +196,14 @@ class LogRestartTest {
                 .sum();
     }
 
-    private AppendResult append(AppendRequest request) {
-        return scheduler.getResult(client.append(request));
+    private CommitResult commitPart(long contentVersion, byte[] payload) {
+        return scheduler.getResult(
+                Commits.commitPart(client, new LogPart(0, 1, 1, payload), CommitRequest.createBuilder(contentVersion)));
     }
 
     private void appendLargeEntries(int count) {
         for (int index = 0; index < count; index++) {
-            assertThat(append(AppendRequest.of(0, 1, 0, new byte[PAYLOAD_BYTES], 1)))
-                    .isInstanceOf(AppendResult.Committed.class);
+            assertThat(commitPart(0, new byte[PAYLOAD_BYTES])).isInstanceOf(CommitResult.Committed.class);
             scheduler.runFor(Duration.ofMillis(20));
         }
     }
@@ -215,13 +217,6 @@ class LogRestartTest {
     }
 
     private int countReadableEntries() {
-        int entryCount = 0;
-        long end = getEnd();
-        for (long position = 0; position < end; ) {
-            ReadResult result = readEntries(position);
-            entryCount += result.entries().size();
-            position = result.nextPosition();
-        }
-        return entryCount;
+        return Commits.readEntries(scheduler, client).size();
     }
 }

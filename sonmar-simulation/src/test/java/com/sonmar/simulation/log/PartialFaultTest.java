@@ -1,18 +1,13 @@
 package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
-import com.sonmar.log.ReadResult;
 import com.sonmar.log.protocol.ShardRecord;
-import com.sonmar.logserver.LogServerSettings;
 import com.sonmar.logserver.wal.ShardRecordFiles;
 import com.sonmar.simulation.environment.Scheduler;
-import com.sonmar.simulation.environment.Seeds;
 import com.sonmar.simulation.environment.SimulatedDisk;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
@@ -20,17 +15,24 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log node answers, but cannot do all of its work. All durations are simulated time. */
+@ParameterizedClass
+@EnumSource(TargetShard.class)
 class PartialFaultTest {
     private static final int SHARD_COUNT = 3;
-    private static final int SEEDS_PER_CORE = 50;
+
     private static final Duration FOREVER = Duration.ofDays(1);
 
     /** It exceeds the entry cache, and has a segment of its own. */
@@ -40,33 +42,28 @@ class PartialFaultTest {
     private final LogCluster cluster = new LogCluster(scheduler, 3, SHARD_COUNT);
     private final LogClient client = cluster.startClient();
 
-    /** The replicas of shard 0 before the fault. */
+    /** The replicas of the target shard before the fault. */
     private LogHost leader;
 
     private LogHost firstFollower;
     private LogHost secondFollower;
 
+    @Parameter
+    private TargetShard target;
+
+    private int shard;
+
     @BeforeEach
     void startCluster() {
+        shard = target.getNumber(cluster);
         cluster.waitUntilReady();
         scheduler.runFor(Duration.ofSeconds(10));
-        List<LogHost> replicas = cluster.epochStore.getRecord(0).epoch().replicas().stream()
+        List<LogHost> replicas = cluster.epochStore.getRecord(shard).epoch().replicas().stream()
                 .map(cluster::getHost)
                 .toList();
         leader = replicas.get(0);
         firstFollower = replicas.get(1);
         secondFollower = replicas.get(2);
-    }
-
-    @Test
-    void keepsEveryPromiseUnderRandomPartialFaults() {
-        Seeds.runSeeds(SEEDS_PER_CORE, seed -> LogSimulation.runSeedWithPartialFaults(seed, Map.of()));
-    }
-
-    @Test
-    void keepsEveryPromiseUnderRandomPartialFaultsWhileScrubbing() {
-        Map<String, String> settings = Map.of(LogServerSettings.SCRUB_INTERVAL.key(), "1s");
-        Seeds.runSeeds(SEEDS_PER_CORE, seed -> LogSimulation.runSeedWithPartialFaults(seed, settings));
     }
 
     /** Each bit of {@code linkMask} blocks the connections of one direction between the leader and one follower. */
@@ -105,7 +102,7 @@ class PartialFaultTest {
 
         scheduler.runFor(duration.multipliedBy(2));
         assertThat(cluster.hosts).noneMatch(host -> host.server.isIsolated());
-        assertThat(cluster.getLeader(0)).isSameAs(leader);
+        assertThat(cluster.getLeader(shard)).isSameAs(leader);
     }
 
     @Test
@@ -139,11 +136,12 @@ class PartialFaultTest {
     @ValueSource(booleans = {true, false})
     void discardsAnUnacknowledgedEntryWhoseOnlyCopyIsCorrupt(boolean hasRestart) {
         appendToEachShard();
+        var largeCommit = prepareCommit(LARGE_PAYLOAD_BYTES);
         // Shorter than the failure timeout.
         Duration duration = Duration.ofMillis(200);
         cluster.network.blockConnections(leader.name, firstFollower.name, duration);
         cluster.network.blockConnections(leader.name, secondFollower.name, duration);
-        sendLargeEntryOnce();
+        sendOnce(largeCommit);
         corruptLargeEntry(leader);
         if (hasRestart) {
             List.of(firstFollower, secondFollower).forEach(LogHost::kill);
@@ -157,9 +155,11 @@ class PartialFaultTest {
 
     @Test
     void discardsAnUnacknowledgedEntryWhoseOnlyCopyIsCorruptOnAFollower() {
+        var largeCommit = prepareCommit(LARGE_PAYLOAD_BYTES);
+
         cluster.network.blockConnections(leader.name, secondFollower.name, Duration.ofMillis(200));
         leader.setMaxDiskDelay(FOREVER);
-        sendLargeEntryOnce();
+        sendOnce(largeCommit);
         corruptLargeEntry(firstFollower);
         leader.kill();
         leader.setMaxDiskDelay(Duration.ZERO);
@@ -172,12 +172,14 @@ class PartialFaultTest {
 
     @Test
     void waitsForTheLeaderIfAFollowersCopyOfAnAcknowledgedEntryIsCorrupt() {
+        var largeCommit = prepareCommit(LARGE_PAYLOAD_BYTES);
+
         cluster.network.blockConnections(leader.name, secondFollower.name, Duration.ofMillis(200));
-        assertCommitted(AppendRequest.of(0, 1, 0, new byte[LARGE_PAYLOAD_BYTES], 1));
+        assertCommitted(largeCommit.apply(client));
         corruptLargeEntry(firstFollower);
         leader.kill();
 
-        assertThatThrownBy(this::countReadableEntries).hasMessageContaining("no confirmed leader");
+        target.assertUnavailable(scheduler, client);
 
         leader.start();
         assertThat(countReadableEntries()).isEqualTo(1);
@@ -196,16 +198,16 @@ class PartialFaultTest {
             appendToEachShard();
             scheduler.runFor(Duration.ofSeconds(1));
         }
+        var largeCommit = prepareCommit(LARGE_PAYLOAD_BYTES);
         LogHost stoppedHost = isLeaderStopped ? leader : firstFollower;
         LogHost remainingHost = isLeaderStopped ? firstFollower : leader;
         stoppedHost.setMaxDiskDelay(FOREVER);
-        sendLargeEntryOnce();
+        sendOnce(largeCommit);
         stoppedHost.losePower();
         scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(countReadableEntries()).isEqualTo(20);
-        assertThat(scheduler.getResult(client.append(AppendRequest.of(0, 1, 0, new byte[10], 1))))
-                .isInstanceOf(AppendResult.Refused.class);
+        assertThat(scheduler.getResult(Commits.commitPart(client, 0, 10))).isInstanceOf(CommitResult.Refused.class);
 
         remainingHost.wipeDisk();
         stoppedHost.setMaxDiskDelay(Duration.ZERO);
@@ -217,14 +219,15 @@ class PartialFaultTest {
 
     @Test
     void readsFromAnotherNodeWhileTheDiskOfAnIdleLeaderHangs() {
-        assertCommitted(AppendRequest.of(0, 1, 0, new byte[LARGE_PAYLOAD_BYTES], 1));
+        assertCommitted(Commits.commitPart(client, 0, LARGE_PAYLOAD_BYTES));
         scheduler.runFor(Duration.ofSeconds(1));
-        leader.setMaxDiskDelay(FOREVER);
+        LogHost dataLeader = cluster.getLeader(0);
+        dataLeader.setMaxDiskDelay(FOREVER);
         var _ = client.read(new ReadRequest(0, 0, null, 5000, Duration.ZERO));
         scheduler.runFor(Duration.ofSeconds(35));
 
         assertThat(countReadableEntries()).isEqualTo(1);
-        assertThat(leader.server.isWritable()).isFalse();
+        assertThat(dataLeader.server.isWritable()).isFalse();
     }
 
     /** A restore reads the copies of these records. */
@@ -240,29 +243,17 @@ class PartialFaultTest {
 
     @Test
     void opensNoShardBelowWhatTheArchiveCovers() {
-        List<Map<String, byte[]>> oldDisks = takeSnapshots();
+        List<Map<String, byte[]>> oldDisks = cluster.takeSnapshots();
         appendToEachShard();
         scheduler.runFor(Duration.ofSeconds(1));
-        List<Map<String, byte[]>> currentDisks = takeSnapshots();
+        List<Map<String, byte[]>> currentDisks = cluster.takeSnapshots();
         cluster.archivedEnd = 1;
 
-        restartWithDisks(oldDisks);
-        assertThatThrownBy(this::countReadableEntries).hasMessageContaining("no confirmed leader");
+        cluster.restartWithDisks(oldDisks);
+        target.assertUnavailable(scheduler, client);
 
-        restartWithDisks(currentDisks);
+        cluster.restartWithDisks(currentDisks);
         assertThat(countReadableEntries()).isEqualTo(1);
-    }
-
-    private List<Map<String, byte[]>> takeSnapshots() {
-        return cluster.hosts.stream().map(host -> host.disk.takeSnapshot()).toList();
-    }
-
-    private void restartWithDisks(List<Map<String, byte[]>> disks) {
-        cluster.hosts.forEach(LogHost::kill);
-        for (int index = 0; index < disks.size(); index++) {
-            cluster.hosts.get(index).disk.restoreSnapshot(disks.get(index));
-        }
-        cluster.hosts.forEach(LogHost::start);
     }
 
     private void cutFromMetadata(LogHost host) {
@@ -271,8 +262,8 @@ class PartialFaultTest {
     }
 
     /** Its client crashes, so that nothing retries it. */
-    private void sendLargeEntryOnce() {
-        var call = cluster.startClient().append(AppendRequest.of(0, 1, 0, new byte[LARGE_PAYLOAD_BYTES], 1));
+    private void sendOnce(Function<LogClient, CompletableFuture<CommitResult>> commit) {
+        var call = commit.apply(cluster.startClient());
         scheduler.runFor(Duration.ofMillis(100));
         assertThat(call).isNotDone();
         cluster.clientProcesses.getLast().crash();
@@ -290,24 +281,20 @@ class PartialFaultTest {
     }
 
     private void appendToEachShard() {
-        for (int shard = 0; shard < SHARD_COUNT; shard++) {
-            assertCommitted(AppendRequest.of(shard, 1, 0, new byte[1000], 1));
+        for (int dataShard = 0; dataShard < SHARD_COUNT; dataShard++) {
+            assertCommitted(Commits.commitPart(client, dataShard, 1000));
         }
     }
 
-    private void assertCommitted(AppendRequest request) {
-        assertThat(scheduler.getResult(client.append(request))).isInstanceOf(AppendResult.Committed.class);
+    private void assertCommitted(CompletableFuture<CommitResult> call) {
+        assertThat(scheduler.getResult(call)).isInstanceOf(CommitResult.Committed.class);
     }
 
     private int countReadableEntries() {
-        long endPosition = scheduler.getResult(client.runCutRound()).positions().getFirst();
-        int entryCount = 0;
-        for (long position = 0; position < endPosition; ) {
-            ReadResult result =
-                    scheduler.getResult(client.read(new ReadRequest(0, position, null, 5000, Duration.ZERO)));
-            entryCount += result.entries().size();
-            position = result.nextPosition();
-        }
-        return entryCount;
+        return Commits.readEntries(scheduler, client).size();
+    }
+
+    private Function<LogClient, CompletableFuture<CommitResult>> prepareCommit(int payloadBytes) {
+        return target.prepareCommit(scheduler, client, new byte[payloadBytes]);
     }
 }

@@ -3,8 +3,7 @@ package com.sonmar.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
@@ -132,12 +131,12 @@ class RestoreProofTest {
         /** Appends an entry every 500 ms, and restores from each subset of the disks in between. */
         void appendAndCheck(int entryCount) {
             for (int index = 0; index < entryCount; index++) {
-                var _ = client.append(AppendRequest.of(0, 1, 0, new byte[100], 1))
-                        .thenAccept(result -> {
-                            if (result instanceof AppendResult.Committed committed) {
-                                acknowledgedEnd = Math.max(acknowledgedEnd, committed.position() + 1);
-                            }
-                        });
+                var _ = Commits.commitPart(client, 0, 100).thenAccept(result -> {
+                    if (result instanceof CommitResult.Committed committed) {
+                        acknowledgedEnd =
+                                Math.max(acknowledgedEnd, committed.positions().getFirst());
+                    }
+                });
                 scheduler.runFor(Duration.ofMillis(500));
                 List<Inventory> inventories =
                         cluster.hosts.stream().map(this::scanDisk).toList();

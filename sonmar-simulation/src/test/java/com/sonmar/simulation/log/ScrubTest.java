@@ -2,10 +2,10 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.protocol.Replica;
+import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.SegmentScanner;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.Seeds;
@@ -39,7 +39,7 @@ class ScrubTest {
             fixture.cluster.hosts.forEach(LogHost::losePower);
             assertThat(fixture.cluster.hosts)
                     .extracting(ScrubTest::countIntactEntries)
-                    .containsOnly(4 * ENTRY_COUNT);
+                    .containsOnly(2 * 4 * ENTRY_COUNT + 1);
             return true;
         });
     }
@@ -80,18 +80,18 @@ class ScrubTest {
                 .isFalse();
 
         fixture.cluster.waitUntilReady();
-        assertThat(countIntactEntries(damagedHost)).isEqualTo(ENTRY_COUNT);
+        assertThat(countIntactEntries(damagedHost)).isEqualTo(2 * ENTRY_COUNT + 1);
     }
 
-    /** Counts what a restart would find. */
+    /** Counts the parts and commit records that a restart would find. */
     private static int countIntactEntries(LogHost host) {
-        Set<Long> positions = new HashSet<>();
+        Set<EntryKey> keys = new HashSet<>();
         try {
-            SegmentScanner.scanDisk(host.disk, (key, _, _) -> positions.add(key.position()));
+            SegmentScanner.scanDisk(host.disk, (key, _, _) -> keys.add(key));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return positions.size();
+        return keys.size();
     }
 
     private static final class Fixture {
@@ -108,8 +108,8 @@ class ScrubTest {
 
         void appendEntries() {
             for (int count = 0; count < ENTRY_COUNT; count++) {
-                assertThat(scheduler.getResult(client.append(AppendRequest.of(0, 1, 0, new byte[20], 1))))
-                        .isInstanceOf(AppendResult.Committed.class);
+                assertThat(scheduler.getResult(Commits.commitPart(client, 0, 20)))
+                        .isInstanceOf(CommitResult.Committed.class);
             }
             scheduler.runFor(Duration.ofSeconds(1));
         }
