@@ -1,5 +1,6 @@
 package com.sonmar.testing.feeds;
 
+import com.google.common.collect.MoreCollectors;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.settings.Settings;
