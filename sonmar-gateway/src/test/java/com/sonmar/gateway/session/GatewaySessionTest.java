@@ -12,7 +12,10 @@ import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.log.Barrier;
+import com.sonmar.log.CommitResult;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.Planner;
@@ -21,6 +24,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +89,12 @@ class GatewaySessionTest {
         @Override
         public Catalog getCatalog() {
             return Catalog.EMPTY;
+        }
+
+        @Override
+        public CommitResult commitSchemaChange(
+                Function<Catalog, List<CatalogEdit>> createEdits, Function<Barrier, CommitResult> commitRecord) {
+            throw new UnsupportedOperationException();
         }
 
         @Override
