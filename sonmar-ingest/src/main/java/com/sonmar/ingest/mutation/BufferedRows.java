@@ -1,6 +1,7 @@
 package com.sonmar.ingest.mutation;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,23 @@ public final class BufferedRows {
         return writes.values().stream()
                 .flatMap(write -> write.getParts().stream())
                 .toList();
+    }
+
+    /** Returns whether each key to which the writes give a row has a stored row at {@code cut}. An append-only table loses none. */
+    public boolean areKeysStored(EvaluationServices services, PinnedCut cut) {
+        return !table.isKeyed()
+                || listParts().stream().allMatch(part -> {
+                    RowChanges changes = part.getChanges();
+                    List<RowKey> keys = IntStream.range(0, changes.getRowCount())
+                            .filter(row -> !changes.isDelete(row))
+                            .mapToObj(row -> RowKey.of(part.table(), changes.rows(), row))
+                            .toList();
+                    // The keys are the same in every layout.
+                    PendingTables anyLayout = PendingTables.NONE.withAltered(table.id());
+                    return new StoredRowReader(CutEvaluator.createReader(services, part.table(), anyLayout, () -> cut))
+                            .findStoredKeys(keys)
+                            .containsAll(keys);
+                });
     }
 
     /** Discards the writes from {@code writeIndex} on, and releases the memory of their versions. */

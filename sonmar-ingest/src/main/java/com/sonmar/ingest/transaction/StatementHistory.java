@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,15 +165,25 @@ final class StatementHistory {
         return outcomesByKey;
     }
 
-    /** Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone. */
-    CommitOutcome getRecordedOutcome(Catalog freshCatalog) {
+    /**
+     * Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone.
+     *
+     * @param areRowsStored tells whether a DELETE has left all of the given number of rows
+     */
+    CommitOutcome getRecordedOutcome(Catalog freshCatalog, LongPredicate areRowsStored) {
         IdempotencyKey key = requireNonNull(firstAttempt).key();
         RecordedOutcome outcome = firstAttempt.outcome();
         if (!outcome.digest().matches(computeDigest()) || outcome.writes().size() != writes.size()) {
             throw key.createReuseError();
         }
         if (!keys.stream().allMatch(IdempotencyKey::isUnique)) {
-            checkRowsNotRemoved(key, outcome, freshCatalog);
+            checkNotTruncated(key, outcome, freshCatalog);
+            if (hasRepeatedDelete(outcome)
+                    && !areRowsStored.test(outcome.writes().stream()
+                            .mapToLong(RecordedOutcome.Write::rowCount)
+                            .sum())) {
+                throw key.createRemovedRowsError("this session has repeated the DELETE before it");
+            }
         }
         return new CommitOutcome(
                 outcome.writes().stream().map(RecordedOutcome.Write::rowCount).toList(), key.clientKey());
@@ -193,7 +204,7 @@ final class StatementHistory {
                 writes.stream().map(Write::rowCount).toList(), keys.getFirst().clientKey());
     }
 
-    private void checkRowsNotRemoved(IdempotencyKey key, RecordedOutcome outcome, Catalog freshCatalog) {
+    private static void checkNotTruncated(IdempotencyKey key, RecordedOutcome outcome, Catalog freshCatalog) {
         for (long tableId : outcome.tableIds()) {
             TableDefinition table = freshCatalog
                     .findTable(tableId)
@@ -203,14 +214,13 @@ final class StatementHistory {
                 throw key.createRemovedRowsError("table \"%s\" was truncated since".formatted(table.name()));
             }
         }
-        for (RecordedOutcome.Delete delete : listDeletes()) {
-            if (!outcome.tableIds().isEmpty()
-                    && outcome.deletes().stream()
-                            .anyMatch(first ->
-                                    first.digest() == delete.digest() && first.executionId() != delete.executionId())) {
-                throw key.createRemovedRowsError("this session has repeated the DELETE before it");
-            }
-        }
+    }
+
+    private boolean hasRepeatedDelete(RecordedOutcome outcome) {
+        return listDeletes().stream()
+                .anyMatch(delete -> outcome.deletes().stream()
+                        .anyMatch(first ->
+                                first.digest() == delete.digest() && first.executionId() != delete.executionId()));
     }
 
     private List<RecordedOutcome.Delete> listDeletes() {

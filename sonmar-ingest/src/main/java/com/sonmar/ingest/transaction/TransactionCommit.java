@@ -12,7 +12,6 @@ import com.sonmar.ingest.mutation.BufferedRows;
 import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.ReplayLimits;
 import com.sonmar.ingest.mutation.StatementCombiner;
-import com.sonmar.metadata.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +29,11 @@ record TransactionCommit(
     CommitOutcome commitWrites(WriteAdmission.Permit permit, int reportedWriteCount, boolean isReplayForbidden) {
         history.checkDistinctKeys();
         if (history.findLegacyOutcome() instanceof CommitOutcome legacyOutcome) {
-            return runAtFreshCatalog(_ -> legacyOutcome);
+            return runAtFreshCut(_ -> legacyOutcome);
         }
         // A duplicate need not block the catalog.
         if (terms.editSource == null ? history.isKnownRetry() : history.lookUpKeys()) {
-            return runAtFreshCatalog(history::getRecordedOutcome);
+            return runAtFreshCut(this::getRecordedOutcome);
         }
         List<Long> rowCounts = List.of();
         try (WriteMemoryPool.Reservation replayMemory = context.replayMemory().createReservation()) {
@@ -57,9 +56,7 @@ record TransactionCommit(
         } finally {
             permit.close();
         }
-        return history.isKnownRetry()
-                ? runAtFreshCatalog(history::getRecordedOutcome)
-                : new CommitOutcome(rowCounts, null);
+        return history.isKnownRetry() ? runAtFreshCut(this::getRecordedOutcome) : new CommitOutcome(rowCounts, null);
     }
 
     private List<BufferedChanges> createChanges(
@@ -129,10 +126,23 @@ record TransactionCommit(
                 .toList();
     }
 
-    private CommitOutcome runAtFreshCatalog(Function<Catalog, CommitOutcome> getOutcome) {
+    /** The retry has the first attempt's rows only if it has evaluated all its writes. */
+    private CommitOutcome getRecordedOutcome(PinnedCut freshCut) {
+        return history.getRecordedOutcome(
+                freshCut.getCatalog(),
+                rowCount -> rowCount
+                                == buffer.getTables().stream()
+                                        .flatMap(rows -> rows.listParts().stream())
+                                        .mapToLong(Part::getRowCount)
+                                        .sum()
+                        && buffer.getTables().stream()
+                                .allMatch(rows -> rows.areKeysStored(context.services(), freshCut)));
+    }
+
+    private CommitOutcome runAtFreshCut(Function<PinnedCut, CommitOutcome> getOutcome) {
         try (PinnedCut freshCut = context.getCuts().resolveFreshCut()) {
             terms.checkCatalog(freshCut.getCatalog());
-            return getOutcome.apply(freshCut.getCatalog());
+            return getOutcome.apply(freshCut);
         }
     }
 }

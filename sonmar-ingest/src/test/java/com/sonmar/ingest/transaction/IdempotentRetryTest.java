@@ -162,10 +162,14 @@ class IdempotentRetryTest extends WriteFixture {
     }
 
     @Test
-    void retryAfterARepeatedDeleteFails() {
+    void retryAfterARepeatedDeleteFailsIfARowIsMissing() {
         LongFunction<WriteOptions> afterDelete = executionId -> new WriteOptions(
                 "UTC", "key-1", null, null, new WriteOptions.PrecedingDelete(digestText("delete"), executionId));
         gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(1));
+        assertThat(gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(2))
+                        .isDuplicate())
+                .isTrue();
+        gateway.execute(new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(ID, 1), ID)), NO_KEY);
         assertThat(gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(1))
                         .isDuplicate())
                 .isTrue();

@@ -137,7 +137,7 @@ class EventProducerTest {
     }
 
     @Test
-    void aPartlyStoredBatchOfAReplacedTableIsNotSentAgain() throws Exception {
+    void aBatchThatAnEarlierReleaseHasPartlyStoredIsNotSentAgain() throws Exception {
         proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {

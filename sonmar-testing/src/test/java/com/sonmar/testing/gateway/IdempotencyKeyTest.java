@@ -67,14 +67,15 @@ class IdempotencyKeyTest {
     }
 
     @Test
-    void interruptedUploadWithAUniqueKeyCompletesInTheReplacement() throws Exception {
+    void failedWriteWithAUniqueKeyIsStoredOnceInTheReplacement() throws Exception {
         client.execute(
                 "CREATE TABLE rotated (id int); CREATE TABLE kept_marker (id int); CREATE TABLE dropped_marker (id int)");
-        // The commit registers the key, and fails before the last write.
+
         client.execute("BEGIN; INSERT INTO kept_marker VALUES (1); INSERT INTO dropped_marker VALUES (1);"
                 + "SET sonmar.idempotency_key = 'sonmar-unique:rotated'; INSERT INTO rotated VALUES (1)");
         cluster.execute("DROP TABLE dropped_marker");
-        client.assertFails("40003", "COMMIT");
+        client.assertFails("42P01", "COMMIT");
+        assertThat(client.queryRows("TABLE kept_marker")).isEmpty();
         client.execute("ALTER TABLE rotated RENAME TO rotated_old; CREATE TABLE rotated (id int)");
         for (int attempt = 0; attempt < 2; attempt++) {
             var reply = cluster.sendPost(
@@ -129,7 +130,7 @@ class IdempotencyKeyTest {
         for (int attempt = 0; attempt < 3; attempt++) {
             client.execute("BEGIN; TRUNCATE reloaded; " + load + "; COMMIT");
         }
-        client.execute(load);
+        client.assertFails("22023", load);
         client.assertFails("22023", "BEGIN; TRUNCATE reloaded; " + load + ", (3); COMMIT");
 
         assertThat(client.queryValue("SELECT array_agg(id ORDER BY id) FROM reloaded"))
@@ -147,14 +148,16 @@ class IdempotencyKeyTest {
     }
 
     @Test
-    void retriedScriptWithATruncateKeepsAllItsLoads() throws SQLException {
+    void retriedLoadsAfterASeparateTruncateFail() throws Exception {
         client.execute("CREATE TABLE scripted (id integer)");
-        String load = "SET sonmar.idempotency_key = '%d'; INSERT INTO scripted VALUES (%<d)";
-        for (int attempt = 0; attempt < 3; attempt++) {
-            cluster.execute("TRUNCATE scripted", load.formatted(1), load.formatted(2), load.formatted(1));
-            cluster.execute(load.formatted(2));
-            assertThat(client.queryRows("TABLE scripted")).hasSize(2);
-        }
+        String load = SET_KEY + "INSERT INTO scripted VALUES (1)";
+        cluster.execute("TRUNCATE scripted", load, load);
+        assertThat(postEvents("scripted", "{\"id\": 2}", "upload")).isEqualTo("{\"rows\":1}");
+        assertThat(client.queryRows("TABLE scripted")).hasSize(2);
+
+        client.execute("TRUNCATE scripted");
+        client.assertFails("55000", load);
+        assertThat(postEvents("scripted", "{\"id\": 2}", "upload")).contains("55000", "was applied");
     }
 
     @Test
@@ -168,7 +171,7 @@ class IdempotencyKeyTest {
         cluster.execute("DELETE FROM purged", load, load);
         for (int attempt = 0; attempt < 2; attempt++) {
             client.execute("DELETE FROM purged");
-            client.assertFails("0A000", load);
+            client.assertFails("55000", load);
         }
     }
 
@@ -351,20 +354,21 @@ class IdempotencyKeyTest {
     }
 
     @Test
-    void retriedUploadNamesTheColumnsOfItsFirstAttempt() throws Exception {
+    void retriedUploadIsADuplicateAfterItsColumnsHaveChanged() throws Exception {
         client.execute("CREATE TABLE renamed_uploads (id integer, a integer, b integer)");
+        String row = "{\"id\": 1, \"a\": 2, \"b\": 3}";
+        assertThat(postEvents("renamed_uploads", row, "key")).isEqualTo("{\"rows\":1}");
         for (String change : List.of("RENAME a TO c", "DROP b", "ADD a integer")) {
-            assertThat(cluster.sendPost(
-                                    TestCluster.FIRST_GATEWAY,
-                                    "/v1/tables/renamed_uploads/events",
-                                    "{\"id\": 1, \"a\": 2, \"b\": 3}",
-                                    "Idempotency-Key",
-                                    "key")
-                            .body())
-                    .isEqualTo("{\"rows\":1}");
             client.execute("ALTER TABLE renamed_uploads " + change);
+            assertThat(postEvents("renamed_uploads", row, "key")).isEqualTo("{\"rows\":1,\"duplicate\":true}");
         }
         assertThat(client.queryRows("SELECT id, c FROM renamed_uploads")).containsExactly(List.of("1", "2"));
+    }
+
+    private static String postEvents(String table, String body, String key) throws Exception {
+        return cluster.sendPost(
+                        TestCluster.FIRST_GATEWAY, "/v1/tables/" + table + "/events", body, "Idempotency-Key", key)
+                .body();
     }
 
     private static String postQuery(String sql) throws Exception {
