@@ -14,7 +14,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is running but is not ready."}
       - alert: SonmarShardWithoutLeader
-        expr: (sum(sonmar_log_led_shards) or vector(0)) < max(sonmar_shards)
+        expr: (sum(sonmar_log_led_shards) or vector(0)) + (max(sonmar_log_commit_leader) or vector(0)) < max(sonmar_shards) + 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Only {{ $value }} shards have a leader, so queries and writes wait or fail."}

@@ -80,7 +80,7 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
-        new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
+        new ClusterTables(metadata, context.rpcClient(), log).registerTables(systemTables);
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         AccountTables.registerTables(systemTables, metadata.getCatalogStore());
         ClientSecrets secrets = new ClientSecrets(settings);

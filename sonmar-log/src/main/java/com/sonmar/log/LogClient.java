@@ -61,12 +61,6 @@ public interface LogClient extends LogReader {
     /** Returns the row count of {@code part} if a release without a commit shard has committed it. */
     CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part);
 
-    /** To be deleted with its last caller. */
-    CompletableFuture<AppendResult> append(AppendRequest request);
-
-    /** To be deleted with its last caller. */
-    CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
-
     /** Returns the first position of {@code shard} that is not trimmed. */
     CompletableFuture<Long> readTrimPosition(int shard);
 

@@ -292,19 +292,4 @@ public final class InMemoryLogClient implements LogClient {
         Long rowCount = shards.get(shard).legacyRowCounts.get(part.withMinPosition(0));
         return completedFuture(rowCount == null ? OptionalLong.empty() : OptionalLong.of(rowCount));
     }
-
-    @Override
-    public synchronized CompletableFuture<AppendResult> append(AppendRequest request) {
-        LogPart part = new LogPart(request.shard(), request.tableId(), request.rowCount(), request.payload());
-        if (request.catalogVersion() < lastBarrier.version()) {
-            return completedFuture(new AppendResult.Refused(RefusalReason.STALE_CATALOG, "stale catalog version"));
-        }
-        long endPosition = commitParts(request.catalogVersion(), part).get(request.shard());
-        return completedFuture(new AppendResult.Committed(endPosition - 1, request.rowCount()));
-    }
-
-    @Override
-    public CompletableFuture<RequestRegistration> registerRequest(String key, RequestRegistration registration) {
-        throw new UnsupportedOperationException();
-    }
 }

@@ -2,8 +2,6 @@ package com.sonmar.logoffload;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
@@ -48,17 +46,6 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     }
 
     @Override
-    public CompletableFuture<AppendResult> append(AppendRequest request) {
-        return walClient.append(request);
-    }
-
-    @Override
-    public CompletableFuture<RequestRegistration> registerRequest(
-            String idempotencyKey, RequestRegistration registration) {
-        return walClient.registerRequest(idempotencyKey, registration);
-    }
-
-    @Override
     public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
         return walClient.findRegistration(idempotencyKey);
     }
@@ -86,6 +73,11 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     @Override
     public CompletableFuture<StagedPart> stagePart(LogPart part) {
         return walClient.stagePart(part);
+    }
+
+    @Override
+    public List<CompletableFuture<StagedPart>> stageParts(List<LogPart> parts) {
+        return walClient.stageParts(parts);
     }
 
     @Override

@@ -2,6 +2,9 @@ package com.sonmar.gateway.system;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.type.DataType;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.protocol.CommitRecord;
+import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.Member;
@@ -22,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The system tables of nodes, shards and pins. They show the present, whatever the statement's cut. */
-public record ClusterTables(MetadataClient metadata, RpcClient rpc) {
+public record ClusterTables(MetadataClient metadata, RpcClient rpc, LogClient log) {
     /** A node that takes longer is shown as not ready. It exceeds the wait of a gateway's readiness probe. */
     static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -33,7 +36,7 @@ public record ClusterTables(MetadataClient metadata, RpcClient rpc) {
         }
     }
 
-    private record ShardRow(ShardRecord state, long endPosition) {}
+    private record ShardRow(ShardRecord state, long trimPosition, long endPosition) {}
 
     private record PinRow(PinRegistry.Holder holder, long latestVersion) {}
 
@@ -54,28 +57,17 @@ public record ClusterTables(MetadataClient metadata, RpcClient rpc) {
                         node -> node.getReported(report -> Instant.ofEpochMilli(report.startMillis())))
                 .addColumn("heap_used_bytes", DataType.BIGINT, node -> node.getReported(NodeReport::heapUsedBytes))
                 .addColumn("heap_max_bytes", DataType.BIGINT, node -> node.getReported(NodeReport::heapMaxBytes)));
-        tables.register(new SystemTable<>("sonmar.shards", this::readShards)
-                .addColumn("shard", DataType.INTEGER, shard -> shard.state().shard())
-                .addColumn(
-                        "epoch", DataType.BIGINT, shard -> shard.state().epoch().number())
-                .addColumn(
-                        "leader",
-                        DataType.TEXT,
-                        shard -> shard.state().epoch().getLeader().name())
-                .addColumn(
-                        "replicas",
-                        DataType.ofArray(DataType.TEXT),
-                        shard -> shard.state().epoch().replicas().stream()
-                                .map(Replica::name)
-                                .toList())
-                .addColumn(
-                        "replica_count",
-                        DataType.INTEGER,
-                        shard -> shard.state().epoch().replicas().size())
-                .addColumn("sealing", DataType.BOOLEAN, shard -> shard.state().claimant() != null)
-                .addColumn(
-                        "trim_position", DataType.BIGINT, shard -> shard.state().trimPosition())
+        tables.register(addReplicaColumns(
+                        new SystemTable<>("sonmar.shards", this::readShards)
+                                .addColumn(
+                                        "shard",
+                                        DataType.INTEGER,
+                                        shard -> shard.state().shard()),
+                        ShardRow::state)
+                .addColumn("trim_position", DataType.BIGINT, ShardRow::trimPosition)
                 .addColumn("end_position", DataType.BIGINT, ShardRow::endPosition));
+        tables.register(addReplicaColumns(
+                new SystemTable<>("sonmar.commit_shard", _ -> List.of(readCommitShard())), state -> state));
         tables.register(new SystemTable<>("sonmar.pins", _ -> readPins())
                 .addColumn("node_name", DataType.TEXT, pin -> pin.holder().nodeName())
                 .addColumn(
@@ -95,14 +87,46 @@ public record ClusterTables(MetadataClient metadata, RpcClient rpc) {
         return rows.stream().map(Futures::getResult).toList();
     }
 
+    private static <T> SystemTable<T> addReplicaColumns(SystemTable<T> table, Function<T, ShardRecord> getState) {
+        Function<T, Epoch> getEpoch = getState.andThen(ShardRecord::epoch);
+        return table.addColumn(
+                        "epoch", DataType.BIGINT, row -> getEpoch.apply(row).number())
+                .addColumn(
+                        "leader",
+                        DataType.TEXT,
+                        row -> getEpoch.apply(row).getLeader().name())
+                .addColumn(
+                        "replicas",
+                        DataType.ofArray(DataType.TEXT),
+                        row -> getEpoch.apply(row).replicas().stream()
+                                .map(Replica::name)
+                                .toList())
+                .addColumn(
+                        "replica_count",
+                        DataType.INTEGER,
+                        row -> getEpoch.apply(row).replicas().size())
+                .addColumn(
+                        "sealing", DataType.BOOLEAN, row -> getState.apply(row).claimant() != null);
+    }
+
+    private ShardRecord readCommitShard() {
+        int shard = CommitRecord.getCommitShard(log.getShardCount());
+        return ShardRecord.decode(
+                Futures.getResult(metadata.getEpochStore().read(shard)).data());
+    }
+
     private List<ShardRow> readShards(SystemContext context) {
         List<Long> positions = context.getCut().getCut().positions();
         List<CompletableFuture<VersionedBytes>> values = IntStream.range(0, positions.size())
                 .mapToObj(metadata.getEpochStore()::read)
                 .toList();
+        List<CompletableFuture<Long>> trimPositions = IntStream.range(0, positions.size())
+                .mapToObj(log::readTrimPosition)
+                .toList();
         return values.stream()
                 .map(value -> ShardRecord.decode(Futures.getResult(value).data()))
-                .map(state -> new ShardRow(state, positions.get(state.shard())))
+                .map(state -> new ShardRow(
+                        state, Futures.getResult(trimPositions.get(state.shard())), positions.get(state.shard())))
                 .toList();
     }
 

@@ -107,6 +107,10 @@ public final class CommitLeader implements LeaderRole {
             throw SqlState.CANNOT_CONNECT_NOW.toException(
                     "trim positions %s are past the committed ends %s", positions, committedEnds);
         }
+        if (Proposal.sumPositions(positions) == 0) {
+            // A mere read of the trim positions also works while no record can commit.
+            return CompletableFuture.completedFuture(new ClientProtocol.Positions(state.getTrimPositions()));
+        }
         if (!isAtLeast(state.getTrimPositions(), positions)) {
             writer.appendRetention(new CommitRecord.Retention(false, positions, Map.of(), List.of()));
         }

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.log.AppendRequest;
-import com.sonmar.log.AppendResult;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CatalogCommitter;
 import com.sonmar.log.CommitRequest;
@@ -275,26 +273,6 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         return new RequestRegistration(
                 Arrays.copyOfRange(payload, Integer.BYTES, digestEnd),
                 Arrays.copyOfRange(payload, digestEnd, payload.length));
-    }
-
-    @Override
-    public CompletableFuture<AppendResult> append(AppendRequest request) {
-        return stagePart(new LogPart(request.shard(), request.tableId(), request.rowCount(), request.payload()))
-                .thenCompose(part -> commit(CommitRequest.createBuilder(request.catalogVersion())
-                        .addParts(List.of(part))
-                        .buildRequest()))
-                .thenApply(result -> switch (result) {
-                    case CommitResult.Committed committed ->
-                        new AppendResult.Committed(committed.positions().get(request.shard()) - 1, request.rowCount());
-                    case CommitResult.Refused refused -> new AppendResult.Refused(refused.reason(), refused.message());
-                    default -> new AppendResult.Unknown(result.toString());
-                });
-    }
-
-    @Override
-    public CompletableFuture<RequestRegistration> registerRequest(
-            String idempotencyKey, RequestRegistration registration) {
-        throw new UnsupportedOperationException();
     }
 
     /** Ends the unfinished calls. The client must not be used afterwards. */
