@@ -63,7 +63,6 @@ final class RemovalGuard {
      */
     List<CommitCondition> createConditions(PinnedCut fresh, Catalog next, List<TableRead> replacedTables) {
         List<TableRead> guarded = new ArrayList<>(replacedTables);
-        guarded.removeIf(table -> hasRead(table.getTableId()));
         for (TableRead read : readsByTableId.values()) {
             if (removesReadValues(fresh.getCatalog(), next, read.getTableId())) {
                 guarded.add(read);

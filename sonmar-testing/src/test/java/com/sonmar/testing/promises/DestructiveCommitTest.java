@@ -85,14 +85,6 @@ class DestructiveCommitTest extends TwoSessionFixture {
     }
 
     @Test
-    void writeSucceedsWithoutAValueForTheCopiedColumn() throws SQLException {
-        second.execute("BEGIN; INSERT INTO source (id) VALUES (2)");
-        first.execute(MIGRATION);
-        second.execute("COMMIT");
-        assertRows("source", "2");
-    }
-
-    @Test
     void importFailsAfterAColumnWasCopiedAndDropped(@TempDir Path directory) throws SQLException {
         executeAtNextUpload(MIGRATION, ".parquet");
         assertThatThrownBy(() -> importRow(directory, "source", 1, 10))
@@ -123,14 +115,6 @@ class DestructiveCommitTest extends TwoSessionFixture {
         executeAtNextUpload("ALTER TABLE source RENAME TO first_copy", suffix);
         importRow(directory, "source", 1, 10);
         assertRows("first_copy", "1:10");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {".parquet", ".metadata.json"})
-    void importSucceedsAfterAPlainDropColumn(String suffix, @TempDir Path directory) throws SQLException, IOException {
-        executeAtNextUpload("ALTER TABLE source DROP n", suffix);
-        importRow(directory, "source", 1, 10);
-        assertRows("source", "1");
     }
 
     private static void executeAtNextUpload(String sql, String pathSuffix) {

@@ -123,18 +123,21 @@ class RenameCommitTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            value = {
-                SECOND_INSERT + "| ALTER TABLE source RENAME n TO m | source | 2:20",
-                "INSERT INTO source (id) VALUES (2) |" + REPLACE_COLUMN + "| source | 2:null:null"
-            })
-    void storesALateWriteWhoseNamesAreNotReused(String write, String change, String table, String expectedRows)
-            throws SQLException {
-        first.execute("BEGIN;" + write);
+    @ValueSource(strings = {RENAME, "ALTER TABLE source RENAME n TO m", "ALTER TABLE source DROP n"})
+    void refusesALateWriteAfterANameIsRemoved(String change) throws SQLException {
+        first.execute("BEGIN;" + LOAD + SECOND_INSERT);
         second.execute(change);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADD m int, 2:20:null", "ALTER id TYPE bigint, 2:20"})
+    void storesALateWriteAfterAColumnIsAddedOrWidened(String change, String expectedRows) throws SQLException {
+        first.execute("BEGIN;" + SECOND_INSERT);
+        second.execute("ALTER TABLE source " + change);
         first.execute("COMMIT");
-        assertRows(table, expectedRows);
+        assertRows("source", expectedRows);
     }
 
     @Test

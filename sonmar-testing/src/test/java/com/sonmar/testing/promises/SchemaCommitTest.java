@@ -104,9 +104,9 @@ class SchemaCommitTest extends TwoSessionFixture {
                 ALTER TABLE target ADD COLUMN rank int;
                 TRUNCATE source;
                 INSERT INTO source VALUES (3, 30)""");
-        second.execute("UPDATE target SET n = 200");
+        second.execute("INSERT INTO target VALUES (4, 40)");
         first.execute("COMMIT");
-        assertRows("target", "1:10:copied:null 2:201:null:null");
+        assertRows("target", "1:10:copied:null 2:21:null:null 4:40:null:null");
         assertRows("source", "3:30");
     }
 

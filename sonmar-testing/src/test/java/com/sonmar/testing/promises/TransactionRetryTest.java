@@ -74,7 +74,7 @@ class TransactionRetryTest extends TwoSessionFixture {
                 LOAD + REBUILD + "TRUNCATE source",
                 LOAD + REBUILD + "UPDATE source SET n = 0",
                 "DROP TABLE report; CREATE TABLE report AS TABLE source;" + COPY + "TRUNCATE source",
-                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY,
+                "DROP TABLE target; CREATE TABLE target (id int PRIMARY KEY, n bigint);" + COPY,
                 "DROP TABLE report;" + SET_KEY + "CREATE TABLE report AS TABLE source; TRUNCATE source",
                 "CREATE TABLE first_copy AS TABLE source; TRUNCATE source;" + SET_KEY
                         + "INSERT INTO source SELECT id, n + 1 FROM first_copy; DROP TABLE first_copy",
