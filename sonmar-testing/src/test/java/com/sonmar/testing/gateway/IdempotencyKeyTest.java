@@ -178,7 +178,8 @@ class IdempotencyKeyTest {
     @Test
     void secondRetryOfAReloadKeepsItsRows() throws SQLException {
         String reload = "BEGIN; DELETE FROM rates; " + SET_KEY + "INSERT INTO rates SELECT generate_series(1, 40000)";
-        client.execute("CREATE TABLE rates (id int PRIMARY KEY); " + reload + "; COMMIT; " + reload);
+        client.execute("CREATE TABLE rates (id int PRIMARY KEY)");
+        client.execute(reload + "; COMMIT; " + reload);
         cluster.execute("DELETE FROM rates WHERE id = 1");
         client.execute("COMMIT; " + reload + "; COMMIT");
         assertThat(client.queryValue("SELECT count(*) FROM rates")).isEqualTo("39999");
@@ -300,7 +301,8 @@ class IdempotencyKeyTest {
     @Test
     void retryAfterAlterTableMayHaveAnotherOffsetAndComments() throws SQLException {
         client.execute("CREATE TABLE stock (id integer PRIMARY KEY, n integer); INSERT INTO stock VALUES (1, 0)");
-        client.execute(SET_KEY + "UPDATE stock SET n = n + 1; ALTER TABLE stock ADD note text; " + SET_KEY);
+        client.execute(SET_KEY + "UPDATE stock SET n = n + 1");
+        client.execute("ALTER TABLE stock ADD note text; " + SET_KEY);
 
         assertThat(client.execute("/* trace 17 */ update stock\n SET n=n+1")).isOne();
 

@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,32 +168,9 @@ class WriteReevaluationTest extends TwoSessionFixture {
         assertRows("source", "1:10");
     }
 
-    /** The UPDATE starts after the import has found the log empty, and before it commits. */
+    /** The UPDATE commits after the import has found the log empty, and before the import commits. */
     @Test
-    void conflictsWithAnImportThatIsCommitting(@TempDir Path directory) throws Exception {
-        importRow(directory, "target", 1, 10);
-        FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
-        database.setUploadListener(path -> {
-            if (path.endsWith(".metadata.json")) {
-                Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(update), Duration.ofSeconds(2));
-            }
-        });
-        try {
-            importRow(directory, "target", 1, 1000);
-        } catch (SonmarException e) {
-            // On a slow machine the writer's wait times out first, which the import must report.
-            assertThat(e).hasMessageContaining("stopped waiting");
-            update.get();
-            return;
-        } finally {
-            database.setUploadListener(_ -> {});
-        }
-        assertThat(update.get(2, TimeUnit.MINUTES)).isOne();
-        assertRows("target", "1:1001");
-    }
-
-    @Test
-    void importCommitsNothingAfterAWriteHasRemovedItsLock(@TempDir Path directory) throws Exception {
+    void importCommitsNothingAfterAWriteHasOvertakenIt(@TempDir Path directory) throws Exception {
         importRow(directory, "target", 1, 10);
         var sources = database.archive.loadLedger(database.readHead("target")).sources();
         FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
