@@ -96,14 +96,25 @@ public final class BufferedChanges implements TableChanges {
                 : new CommitCondition(CommitRequests.collectKeys(getTableId(), dependentParts), getReadPositions());
     }
 
+    /** Returns whether a part that was planned for {@code table} has a row that is not NULL at the index {@code column}. */
+    private boolean hasValue(TableDefinition table, int column) {
+        return parts.stream()
+                .filter(part -> part.table().equals(table))
+                .map(part -> part.getChanges().rows().getColumn(column))
+                .anyMatch(values -> !IntStream.range(0, values.size()).allMatch(values::isNull));
+    }
+
     @Override
     public void checkDefinition(Catalog catalog) {
         if (!pendingTables.contains(getTableId())) {
             TableDefinition checked = null;
             for (Part part : Iterables.concat(parts, dependentParts)) {
                 if (!part.table().equals(checked)) {
-                    checked = part.table();
-                    DefinitionCheck.checkNames(catalog, checked);
+                    TableDefinition table = part.table();
+                    // In a row that was computed from a stored one, a NULL may replace a value.
+                    DefinitionCheck.checkNames(
+                            catalog, table, column -> !dependentParts.isEmpty() || hasValue(table, column));
+                    checked = table;
                 }
             }
         }

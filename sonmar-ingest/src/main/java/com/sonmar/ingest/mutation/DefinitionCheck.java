@@ -5,6 +5,9 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.Catalog;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Decides whether rows that were planned for one definition of a table may be stored under a later one. */
 public final class DefinitionCheck {
@@ -23,17 +26,21 @@ public final class DefinitionCheck {
     /**
      * Throws unless the table and its columns still have their names. The session that renamed or dropped one may have copied its
      * values, and would miss those of this write. Added and widened columns lose nothing.
+     *
+     * @param isWritten whether the write has a value for the column with an index
      */
-    public static void checkNames(Catalog catalog, TableDefinition planned) {
+    public static void checkNames(Catalog catalog, TableDefinition planned, IntPredicate isWritten) {
         TableDefinition current = getCurrentDefinition(catalog, planned);
         if (!current.name().equals(planned.name())) {
             throw createFailure(planned, "renamed");
         }
+        if (current.columns().equals(planned.columns())) {
+            return;
+        }
+        Map<Integer, String> namesById = current.columns().stream().collect(Collectors.toMap(Column::id, Column::name));
         for (int index = 0; index < planned.columns().size(); index++) {
             Column column = planned.columns().get(index);
-            if (index >= current.columns().size()
-                    || current.columns().get(index).id() != column.id()
-                    || !current.columns().get(index).name().equals(column.name())) {
+            if (!column.name().equals(namesById.get(column.id())) && isWritten.test(index)) {
                 throw SqlState.SERIALIZATION_FAILURE.toException(
                         "column \"%s\" of relation \"%s\" was renamed or dropped before the write was applied",
                         column.name(), planned.name());

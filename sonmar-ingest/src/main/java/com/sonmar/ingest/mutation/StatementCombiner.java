@@ -152,7 +152,7 @@ public final class StatementCombiner {
 
         @Override
         public void checkDefinition(Catalog catalog) {
-            DefinitionCheck.checkNames(catalog, target.table());
+            DefinitionCheck.checkNames(catalog, target.table(), _ -> true);
             DefinitionCheck.checkNotTruncated(catalog, target.table());
         }
 

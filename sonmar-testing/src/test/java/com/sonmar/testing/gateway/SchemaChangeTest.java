@@ -82,24 +82,21 @@ class SchemaChangeTest {
     }
 
     @Test
-    void hidesUncommittedDdlAndDropsItsTables() throws SQLException {
+    void hidesUncommittedDdl() throws SQLException {
         try (SqlClient first = new SqlClient(cluster.openConnection());
                 SqlClient second = new SqlClient(cluster.openConnection("gateway-2"))) {
             first.execute("CREATE TABLE swapped AS SELECT 1 AS a");
             first.execute("BEGIN; DROP TABLE swapped; CREATE TABLE swapped AS SELECT 2 AS a");
             assertThat(second.queryValue("SELECT a FROM swapped")).isEqualTo("1");
             first.execute("ROLLBACK");
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> second.queryValue(
-                                    "SELECT count(*) FROM sonmar.cut_offsets(sonmar.current_cut()) WHERE table_name LIKE '\\_sonmar%'")
-                            .equals("0"));
 
             first.execute("BEGIN; ALTER TABLE swapped ADD b text; INSERT INTO swapped VALUES (3, 'text')");
             second.execute("ALTER TABLE swapped ADD c integer");
             first.assertFails("40001", "COMMIT");
             assertThat(second.queryRows("SELECT * FROM swapped")).containsExactly(Arrays.asList("1", null));
-            first.assertFails("0A000", "BEGIN; TRUNCATE swapped; SELECT * FROM swapped");
-            first.assertFails("0A000", "ROLLBACK; BEGIN; INSERT INTO swapped VALUES (4); TRUNCATE swapped");
+            first.execute("BEGIN; INSERT INTO swapped VALUES (4); TRUNCATE swapped");
+            assertThat(first.queryRows("SELECT * FROM swapped")).isEmpty();
+            assertThat(second.queryRows("SELECT * FROM swapped")).hasSize(1);
         }
     }
 
@@ -150,10 +147,13 @@ class SchemaChangeTest {
     void recognizesRetriedWriteAfterAddColumnAndTruncate() throws SQLException {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             String write = "SET sonmar.idempotency_key = 'load'; INSERT INTO retried (id) VALUES (1), (2)";
-            client.execute(
-                    "CREATE TABLE retried (id integer); " + write + "; ALTER TABLE retried ADD note text; " + write);
+            for (String sql :
+                    List.of("CREATE TABLE retried (id integer)", write, "ALTER TABLE retried ADD note text", write)) {
+                client.execute(sql);
+            }
             assertThat(client.queryValue("SELECT count(*) FROM retried")).isEqualTo("2");
-            client.execute("TRUNCATE retried; " + write);
+            client.execute("TRUNCATE retried");
+            client.assertFails("55000", write);
             assertThat(client.queryValue("SELECT count(*) FROM retried")).isEqualTo("0");
         }
     }

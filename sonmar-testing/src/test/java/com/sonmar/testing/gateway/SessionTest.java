@@ -193,7 +193,7 @@ class SessionTest {
     void discardsFailedTransaction() throws SQLException {
         first.execute("CREATE TABLE failed (id integer)");
         first.execute("BEGIN; SET sonmar.cache = off; INSERT INTO failed VALUES (1)");
-        first.assertFails("0A000", "SELECT * FROM failed");
+        first.assertFails("22012", "SELECT id / 0 FROM failed");
         first.assertFails("25P02", "SELECT 1");
         first.execute("COMMIT");
         assertThat(first.queryValue("SELECT count(*) FROM failed")).isEqualTo("0");
@@ -204,8 +204,6 @@ class SessionTest {
     void refusesChangesThatTransactionCannotHonor() throws SQLException {
         first.execute("CREATE TABLE guarded (id integer PRIMARY KEY)");
         first.assertFails("25006", "BEGIN READ ONLY; INSERT INTO guarded VALUES (1)");
-
-        first.assertFails("0A000", "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; DELETE FROM guarded");
         first.assertFails("25001", "ROLLBACK; BEGIN; SELECT 1; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
     }
 

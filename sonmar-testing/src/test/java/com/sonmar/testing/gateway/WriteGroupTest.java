@@ -206,6 +206,8 @@ class WriteGroupTest {
         if (hasEarlierWrites) {
             statements.addAll(0, List.of("UPDATE prices SET price = 0 WHERE id = 9", reader));
         }
+        // The time zone is a part of what a retry must repeat, and JDBC sets that of the JVM.
+        statements.addFirst("SET TimeZone = 'UTC'");
         for (String statement : statements) {
             client.sendBytes(createExecution(statement));
         }

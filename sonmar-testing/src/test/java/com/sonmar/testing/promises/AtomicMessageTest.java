@@ -75,6 +75,21 @@ class AtomicMessageTest extends TwoSessionFixture {
     }
 
     @Test
+    void systemTablesShowTheTransactionsOwnDdl() throws SQLException {
+        first.execute("BEGIN; CREATE VIEW constant AS SELECT 1; CREATE TABLE first_copy AS TABLE source;"
+                + "TRUNCATE target; DROP TABLE source; CREATE USER reader; GRANT SELECT ON first_copy TO reader");
+        String relations = "(SELECT relname FROM pg_class WHERE relnamespace = 2200 AND relkind <> 'i') relations";
+        assertThat(formatRows(first, relations)).isEqualTo("constant first_copy target");
+        assertRows(relations, "source target");
+        for (List<String> table :
+                first.queryRows("SELECT table_name FROM information_schema.tables WHERE table_schema = 'sonmar'")) {
+            first.queryRows("TABLE sonmar." + table.getFirst());
+        }
+        first.queryRows("SELECT * FROM pg_class");
+        first.execute("ROLLBACK");
+    }
+
+    @Test
     void conflictOnARowThatAQueryHasReadFailsTheCommit() throws SQLException {
         first.execute("BEGIN; UPDATE target SET n = n + 1; TABLE target");
         second.execute("UPDATE target SET n = 50 WHERE id = 1");

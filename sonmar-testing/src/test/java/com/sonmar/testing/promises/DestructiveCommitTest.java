@@ -85,6 +85,14 @@ class DestructiveCommitTest extends TwoSessionFixture {
     }
 
     @Test
+    void writeSucceedsWithoutAValueForTheCopiedColumn() throws SQLException {
+        second.execute("BEGIN; INSERT INTO source (id) VALUES (2)");
+        first.execute(MIGRATION);
+        second.execute("COMMIT");
+        assertRows("source", "2");
+    }
+
+    @Test
     void importFailsAfterAColumnWasCopiedAndDropped(@TempDir Path directory) throws SQLException {
         executeAtNextUpload(MIGRATION, ".parquet");
         assertThatThrownBy(() -> importRow(directory, "source", 1, 10))
