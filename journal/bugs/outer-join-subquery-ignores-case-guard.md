@@ -5,6 +5,6 @@
 - **Cause:** Each subquery was joined to one side of the join without a guard.
 - **Fix:** `OuterJoinCondition` passes it the conditions of the enclosing `CASE` and `COALESCE` that read only that side. An uncorrelated subquery goes to the side that has more of them.
 - **Cost:** As in an inner join, a guarded subquery is not flattened to a join; not measured.
-- **Open:** A condition guards nothing if it reads the other side, has a subquery, or can fail. The last would run on rows without a match, and so raise new errors.
-  A lateral join would be exact for `LEFT JOIN`, but holds the left side's distinct values on the gateway, so large joins that work today could fail. It was not built.
-- **Tests:** The last statements of `subqueries.sql`; `OpenSubqueryBugTest` for the open case.
+- **Later:** A condition guarded nothing if it read the other side, had a subquery, or could fail. If such a condition guards a subquery that can fail, the join is now lateral (`LateralOuterJoin`), which is exact.
+  That holds the preserved side's distinct values on the gateway, so a large join of this form can fail with `53200` where it worked before. Its speed was not measured.
+- **Tests:** The last statements of `subqueries.sql`.

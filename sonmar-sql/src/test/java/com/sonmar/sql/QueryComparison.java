@@ -15,6 +15,10 @@ import java.util.stream.IntStream;
 /** Judges the result of any query over schema.sql. A difference from PostgreSQL is wrong unless there is evidence that it is valid. */
 final class QueryComparison implements AutoCloseable {
     private static final Pattern UNBOUNDED_SOURCE = Pattern.compile("RECURSIVE|generate_series");
+
+    /** PostgreSQL can expand a series after it has sorted, so that a LIMIT ends it. Sonmar sorts the whole series. */
+    private static final Pattern SORTED_LONG_SERIES = Pattern.compile("generate_series[^)]*\\d{10}.*ORDER BY");
+
     private static final Pattern SEVERAL_WINDOWS = Pattern.compile("OVER.*OVER");
 
     /** PostgreSQL 15 lets the fields of such an interval wrap around. */
@@ -53,6 +57,9 @@ final class QueryComparison implements AutoCloseable {
 
     /** Returns whether {@code sql} has no recursion or series, or PostgreSQL completes it without temporary files. */
     boolean isBounded(String sql) {
+        if (SORTED_LONG_SERIES.matcher(sql).find()) {
+            return false;
+        }
         return !UNBOUNDED_SOURCE.matcher(sql).find()
                 || QueryResult.run(connection, "CLOSE ALL; DECLARE bounded CURSOR WITH HOLD FOR " + sql)
                         .isSuccess();

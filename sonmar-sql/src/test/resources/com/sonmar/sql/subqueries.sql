@@ -129,3 +129,14 @@ SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 4) b ON CA
 SELECT x FROM (VALUES ('a'), ('b')) v (c), LATERAL (SELECT c || 'x' AS x FROM generate_series(1, 2) GROUP BY ROLLUP ((c || 'x') COLLATE "C")) s
 SELECT c, c COLLATE "C", grouping(c COLLATE "C"), max(c COLLATE "C") FROM (VALUES ('a')) v (c) WHERE c COLLATE "C" > '' GROUP BY ROLLUP (c, c COLLATE "C")
 SELECT c COLLATE "C", 'x'::text COLLATE "C", rank() OVER (ORDER BY c COLLATE "C") FROM (VALUES ('a'), ('b')) v (c) GROUP BY ROLLUP (c) ORDER BY c COLLATE "C"
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(2, 4) b ON CASE WHEN b > 5 THEN a = (SELECT generate_series(1, a)) ELSE a = b END
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(2, 4) b ON CASE WHEN a + b > 9 OR EXISTS (SELECT WHERE a > 5) THEN (SELECT 1 / (b - 2)) > 0 ELSE a < 3 END
+SELECT a, b FROM generate_series(1, 3) a LEFT JOIN generate_series(2, 4) b ON CASE WHEN b < 5 THEN a = (SELECT generate_series(1, a)) END
+SELECT a, b FROM generate_series(1, 3) a RIGHT JOIN generate_series(2, 4) b ON CASE WHEN b > 5 THEN a = (SELECT generate_series(1, a)) ELSE a = b END
+SELECT a, b FROM generate_series(1, 3) a RIGHT JOIN generate_series(2, 4) b ON CASE WHEN a + b > 9 OR EXISTS (SELECT WHERE a > 5) THEN (SELECT 1 / (b - 2)) > 0 ELSE a < 3 END
+SELECT a, b FROM generate_series(1, 3) a RIGHT JOIN generate_series(2, 4) b ON CASE WHEN b < 5 THEN a = (SELECT generate_series(1, a)) END
+SELECT name, event_id FROM stores s RIGHT JOIN events e ON e.store_id = s.store_id AND EXISTS (SELECT FROM orders WHERE line = s.store_id AND line < e.event_id)
+SELECT a, b FROM generate_series(1, 3) a FULL JOIN generate_series(2, 4) b ON a = b AND CASE WHEN b > 5 THEN a = (SELECT generate_series(1, a)) ELSE a = b END
+SELECT a, b FROM generate_series(1, 3) a FULL JOIN generate_series(2, 4) b ON a = b AND CASE WHEN a + b > 9 OR EXISTS (SELECT WHERE a > 5) THEN (SELECT 1 / (b - 2)) > 0 ELSE a < 3 END
+SELECT a, b FROM generate_series(1, 3) a FULL JOIN generate_series(2, 4) b ON a = b AND CASE WHEN b < 5 THEN a = (SELECT generate_series(1, a)) END
+SELECT name, event_id FROM stores s FULL JOIN events e ON e.store_id = s.store_id AND EXISTS (SELECT FROM orders WHERE line = s.store_id AND line < e.event_id)

@@ -247,31 +247,24 @@ final class FromBinder {
         return new Source(rows.getRelation(), scope);
     }
 
-    /** A subquery of an outer join's condition is joined to the side that it reads. If it reads both, the join is lateral. */
+    /** Joins each subquery of an outer join's condition to the side that it reads, unless it or its guard needs the pair of rows. */
     private Relation joinWithSubqueries(
             JoinedTable join, Relation left, Relation right, Correlation correlation, Expression condition) {
         int leftCount = left.getColumnCount();
-        if (Expressions.anyMatch(
+        if (!Expressions.anyMatch(
                 condition,
                 node -> Placeholders.isPlaceholder(node)
                         && !ColumnMapping.readsOnly(node, 0, leftCount)
                         && !ColumnMapping.readsOnly(node, leftCount, Integer.MAX_VALUE))) {
-            if (join.joinType() != JoinType.LEFT) {
-                throw SqlException.forUnsupported(
-                        join.offset(), "a subquery that reads both sides of a right or full join");
+            OuterJoinCondition sides = new OuterJoinCondition(context, left, right);
+            Expression resolved = sides.resolveSubqueries(condition);
+            if (!sides.hasOmittedGuard()) {
+                return join(join.joinType(), sides.getLeft(), sides.getRight(), correlation, resolved)
+                        .project(sides.getOriginalColumns());
             }
-            List<Expression> columns = Stream.concat(
-                            left.getColumns().stream().map(correlation::addReference), right.getColumns().stream())
-                    .toList();
-            RowSource rightRows = new RowSource(context, right);
-            rightRows.filter(context.getCallSites()
-                    .repeatJoinCondition(Expressions.substituteColumns(condition, columns), correlation));
-            return join(JoinType.LEFT, left, rightRows.getRelation(), correlation, Expressions.TRUE);
         }
-        OuterJoinCondition sides = new OuterJoinCondition(context, left, right);
-        Expression resolved = sides.resolveSubqueries(condition);
-        return join(join.joinType(), sides.getLeft(), sides.getRight(), correlation, resolved)
-                .project(sides.getOriginalColumns());
+        checkLateralJoinType(join.joinType(), correlation.findBindings(right));
+        return new LateralOuterJoin(context, left, right, correlation, condition).createRelation(join);
     }
 
     /** Each USING column is output once, before the other columns. */
@@ -333,10 +326,14 @@ final class FromBinder {
         if (bindings.isEmpty()) {
             return left.join(joinType, right, condition);
         }
-        if (joinType != JoinType.INNER && joinType != JoinType.LEFT) {
+        checkLateralJoinType(joinType, bindings);
+        return left.apply(joinType, right, bindings, Expressions.TRUE, condition);
+    }
+
+    private static void checkLateralJoinType(JoinType joinType, List<PlanNode.Binding> bindings) {
+        if (!bindings.isEmpty() && joinType != JoinType.INNER && joinType != JoinType.LEFT) {
             throw SqlState.INVALID_COLUMN_REFERENCE.toException(
                     "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
         }
-        return left.apply(joinType, right, bindings, Expressions.TRUE, condition);
     }
 }

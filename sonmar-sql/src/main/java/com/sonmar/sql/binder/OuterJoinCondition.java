@@ -1,6 +1,9 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -20,6 +23,7 @@ final class OuterJoinCondition {
     private final RowSource leftRows;
     private final RowSource rightRows;
     private final List<Result> results = new ArrayList<>();
+    private boolean hasOmittedGuard;
 
     OuterJoinCondition(BindContext context, Relation left, Relation right) {
         this.context = context;
@@ -37,6 +41,11 @@ final class OuterJoinCondition {
                 .map(result -> ColumnMapping.shiftColumns(result.value(), result.isLeft() ? 0 : rightStart));
         return Expressions.substituteColumns(
                 replaced, Stream.concat(getOriginalColumns().stream(), values).toList());
+    }
+
+    /** Returns whether {@link #resolveSubqueries} has joined a subquery that can fail without all the conditions that guard it. */
+    boolean hasOmittedGuard() {
+        return hasOmittedGuard;
     }
 
     Relation getLeft() {
@@ -95,9 +104,11 @@ final class OuterJoinCondition {
     /** A guard runs on all rows of its side, also on those without a match, so one that can fail is omitted. */
     private Result resolveSubquery(Expression subquery, List<Expression> guards) {
         int leftCount = left.getColumnCount();
-        List<Expression> conjuncts = guards.stream()
+        List<Expression> allConjuncts = guards.stream()
                 .map(context::copyOperand)
                 .flatMap(guard -> Expressions.splitConjuncts(guard).stream())
+                .toList();
+        List<Expression> conjuncts = allConjuncts.stream()
                 .filter(guard -> !Expressions.anyMatch(guard, Placeholders::isPlaceholder)
                         && !Expressions.containsVolatile(guard)
                         && !FunctionResolver.canFail(guard))
@@ -106,7 +117,10 @@ final class OuterJoinCondition {
                 conjuncts.stream().filter(this::readsOnlyLeft).toList();
         List<Expression> rightGuards =
                 conjuncts.stream().filter(this::readsOnlyRight).toList();
-        if (readsOnlyLeft(subquery) && (!readsOnlyRight(subquery) || leftGuards.size() >= rightGuards.size())) {
+        boolean isLeft =
+                readsOnlyLeft(subquery) && (!readsOnlyRight(subquery) || leftGuards.size() >= rightGuards.size());
+        hasOmittedGuard |= (isLeft ? leftGuards : rightGuards).size() < allConjuncts.size() && canFail(subquery);
+        if (isLeft) {
             return new Result(leftRows.resolve(subquery, Expressions.and(leftGuards)), true);
         }
         return new Result(
@@ -114,6 +128,30 @@ final class OuterJoinCondition {
                         ColumnMapping.shiftColumns(subquery, -leftCount),
                         ColumnMapping.shiftColumns(Expressions.and(rightGuards), -leftCount)),
                 false);
+    }
+
+    private boolean canFail(Expression expression) {
+        if (context.getPlaceholders().find(expression) instanceof Placeholders.Subquery subquery) {
+            PlanNode plan = subquery.relation().getUnoptimizedPlan();
+            return (subquery.kind() == Placeholders.SubqueryKind.SCALAR && !hasAtMostOneRow(plan))
+                    || Plans.containsNode(plan, OuterJoinCondition::canFail)
+                    || Expressions.getChildren(expression).stream().anyMatch(this::canFail);
+        }
+        return Expressions.anyMatch(expression, Placeholders::isPlaceholder) || FunctionResolver.canFail(expression);
+    }
+
+    private static boolean canFail(PlanNode node) {
+        return (node instanceof PlanNode.Join join && join.joinType() == JoinType.SINGLE)
+                || (node instanceof PlanNode.Apply apply && apply.joinType() == JoinType.SINGLE)
+                || Plans.getExpressions(node).stream().anyMatch(FunctionResolver::canFail);
+    }
+
+    private static boolean hasAtMostOneRow(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Project project -> hasAtMostOneRow(project.input());
+            case PlanNode.Aggregate aggregate -> aggregate.groupKeys().isEmpty();
+            default -> plan.equals(PlanNode.Values.SINGLE_ROW);
+        };
     }
 
     private boolean readsOnlyLeft(Expression expression) {
