@@ -77,7 +77,7 @@ final class ViewRouter {
         if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
             return result;
         }
-        ViewKey key = plan.createKey(cut.createKey());
+        ViewKey key = plan.createKey();
         if (oversizedSeeds.getIfPresent(key) != null) {
             return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
         }

@@ -43,7 +43,9 @@ public final class WorkerPeers implements CachePeers {
     public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget resultMemory) {
         for (int attempt = 1; ; attempt++) {
             CacheResult result = callShardOwners(request, resultMemory);
-            if (result.getOutcome() != CacheOutcome.COLD || !request.waitsForRows() || attempt == MAX_DELTA_ATTEMPTS) {
+            if (result.getOutcome() != CacheOutcome.COLD
+                    || !request.policy().waitsForRows()
+                    || attempt == MAX_DELTA_ATTEMPTS) {
                 return result;
             }
             Futures.sleep(DELTA_RETRY_DELAY);
@@ -60,9 +62,10 @@ public final class WorkerPeers implements CachePeers {
                 request.shards(),
                 (_, shards) -> shards.stream()
                         .collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAlive))),
-                (worker, shards, _, attempt) -> request.waitsForRows() || group.isComplete(directory::isAvailable)
-                        ? callWorker(worker, request.withShards(shards), attempt, resultMemory)
-                        : CacheResult.of(CacheOutcome.COLD)));
+                (worker, shards, _, attempt) ->
+                        request.policy().waitsForRows() || group.isComplete(directory::isAvailable)
+                                ? callWorker(worker, request.withShards(shards), attempt, resultMemory)
+                                : CacheResult.of(CacheOutcome.COLD)));
     }
 
     /** One worker has all cubes of a table, so that they share their scans. */

@@ -15,18 +15,22 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.view.Views;
 import com.sonmar.log.LogReader;
+import com.sonmar.metadata.Member;
 import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -54,6 +58,7 @@ public final class FragmentCache implements AutoCloseable {
     private final long budgetBytes;
     private final MemoryPool runningMemory;
     private final RowScheduler scheduler;
+    private final Supplier<Positions> committedPositions;
     private final SegmentStores stores;
     private final Views views;
     private final Cubes cubes;
@@ -68,7 +73,7 @@ public final class FragmentCache implements AutoCloseable {
             CachePeers peers,
             HistoryScanner scanner,
             Settings settings) {
-        Supplier<Positions> committedPositions =
+        committedPositions =
                 () -> Positions.of(Futures.getResult(log.runCutRound()).positions());
         budgetBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(IncrementalSettings.HEAP_FRACTION));
         runningMemory = new MemoryPool(
@@ -112,6 +117,21 @@ public final class FragmentCache implements AutoCloseable {
     /** See {@link SegmentStores#setOwnedShards}. */
     public void setOwnedShards(Set<Integer> shards) {
         stores.setOwnedShards(shards);
+    }
+
+    /** See {@link SegmentStores#describeRows}. */
+    public List<ResidentRows> describeRows() {
+        return stores.describeRows();
+    }
+
+    /** See {@link SegmentStores#loadRows}. */
+    public void loadRows(ResidentRows rows, Set<Integer> shards) {
+        stores.loadRows(rows, shards);
+    }
+
+    /** See {@link Views#sendViews}. */
+    public int sendViews(Member recipient, IntPredicate isSelected) {
+        return views.sendViews(recipient, isSelected, committedPositions);
     }
 
     /** See {@link SegmentStores#findRequiredTailStart}. */

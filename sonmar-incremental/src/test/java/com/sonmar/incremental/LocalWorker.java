@@ -16,6 +16,10 @@ public final class LocalWorker implements CachePeers, AutoCloseable {
         cache = tables.createCache(this, Settings.DEFAULTS);
     }
 
+    FragmentCache getCache() {
+        return cache;
+    }
+
     CacheResult handleRequest(CacheRequest request) {
         return cache.handleRequest(request, new MemoryBudget(Long.MAX_VALUE));
     }

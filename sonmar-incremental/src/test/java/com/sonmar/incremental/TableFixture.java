@@ -2,6 +2,7 @@ package com.sonmar.incremental;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
@@ -20,6 +21,8 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -55,10 +58,13 @@ import com.sonmar.sql.Planner;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.union.ChangeReader;
+import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.tail.TailStore;
+import com.sonmar.union.tail.TailView;
+import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -76,8 +82,10 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The append-only table {@code events} and the keyed tables {@code orders} and {@code stores}, on an in-memory log.
@@ -100,14 +108,22 @@ public final class TableFixture implements AutoCloseable {
     private final ColumnCache columnCache;
     private final StoreContext context;
     private volatile Catalog catalog = Catalog.EMPTY;
+    private volatile Consumer<String> requestListener = _ -> {};
 
     public TableFixture(Path directory, long offHeapBytes) throws IOException {
         objectServer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        objectServer.createContext(
-                "/",
-                new ObjectStoreHandler(
-                        Files.createDirectory(directory.resolve("objects")),
-                        new FaultInjector(Settings.DEFAULTS, new Random(1))));
+        objectServer
+                .createContext(
+                        "/",
+                        new ObjectStoreHandler(
+                                Files.createDirectory(directory.resolve("objects")),
+                                new FaultInjector(Settings.DEFAULTS, new Random(1))))
+                .getFilters()
+                .add(Filter.beforeHandler(
+                        "listener",
+                        exchange ->
+                                requestListener.accept(exchange.getRequestURI().getPath())));
+        objectServer.setExecutor(Thread::startVirtualThread);
         objectServer.start();
         archive = new Archive(new ObjectStore(new Settings(Map.of(
                 "object-store.endpoints",
@@ -170,6 +186,21 @@ public final class TableFixture implements AutoCloseable {
         return TableCut.create(archive, catalog.getTable(table), catalog.getVersion(), getPositions());
     }
 
+    /** {@code listener} receives the path of each request to the object store, which waits until it returns. */
+    public void setRequestListener(Consumer<String> listener) {
+        requestListener = listener;
+    }
+
+    public void alterColumns(String tableName, Consumer<List<Column>> change) {
+        TableEntry entry = catalog.getTable(tableName);
+        List<Column> columns = new ArrayList<>(entry.definition().columns());
+        change.accept(columns);
+        catalog = replaceEntry(
+                entry,
+                new TableEntry(
+                        entry.definition().withColumns(columns), entry.startPositions(), entry.archive(), false));
+    }
+
     /** Appends boxed rows. Those whose index {@code isDelete} accepts delete their key. */
     public void appendRows(String tableName, List<List<Object>> rows, IntPredicate isDelete) {
         TableDefinition table = catalog.getTable(tableName).definition();
@@ -209,6 +240,50 @@ public final class TableFixture implements AutoCloseable {
         commitEvents(rows, files -> new SnapshotChange.Import(List.of(), files, Set.of(), removed));
     }
 
+    /** Commits the first snapshot of {@code orders}, whose changes so far are inserts of different keys. Returns its files. */
+    public List<ArchiveFile> archiveOrders() {
+        TableCut cut = getCut("orders");
+        TableDefinition table = cut.getDefinition();
+        List<Integer> columns = IntStream.concat(
+                        IntStream.range(0, table.columns().size()),
+                        Stream.of(HiddenColumn.values()).mapToInt(HiddenColumn::getIndex))
+                .boxed()
+                .toList();
+        long[] endOffsets = new long[table.bucketCount()];
+        List<WrittenFile> files = new ArrayList<>();
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            TailView tail = tails.getView(
+                    cut.entry(),
+                    new LogRange(
+                            shard,
+                            cut.entry().startPositions().get(shard),
+                            cut.positions().values()[shard]));
+            tail.advanceOffsets(endOffsets);
+            List<Batch> batches = new ArrayList<>();
+            tail.getRuns(ScanBounds.ALL).forEach(run -> run.readRows(columns, batches::add));
+            Batch rows =
+                    Batch.concatenate(columns.stream().map(table::getColumnType).toList(), batches);
+            long[] times = ((LongVector) rows.getColumn(1)).values();
+            for (List<Integer> dayRows : IntStream.range(0, rows.rowCount())
+                    .boxed()
+                    .collect(Collectors.groupingBy(row -> times[row] / (86_400 * SECOND)))
+                    .values()) {
+                DataFileWriter writer =
+                        new DataFileWriter(archive.getStore(), getLocations(table), table, shard, 1 << 26);
+                writer.appendRows(rows.select(Ints.toArray(dayRows), dayRows.size()));
+                files.addAll(writer.finishFiles());
+            }
+        }
+        commitChange(
+                cut.entry(),
+                new SnapshotChange.Tiering(
+                        archive.loadCoverage(cut.entry()),
+                        new LogCoverage(cut.positions().toList(), endOffsets),
+                        files,
+                        Map.of()));
+        return archive.loadSnapshot(catalog.getTable("orders")).planFiles(ScanBounds.ALL);
+    }
+
     private void commitEvents(List<List<Object>> rows, Function<List<WrittenFile>, SnapshotChange> change) {
         TableEntry entry = catalog.getTable("events");
         TableDefinition table = entry.definition();
@@ -217,22 +292,33 @@ public final class TableFixture implements AutoCloseable {
         Vector offsets = LongVector.of(LongStream.range(0, rows.size()).toArray());
         // In bucket 0, a row's identity is its offset.
         columns.addAll(List.of(LongVector.of(new long[rows.size()]), offsets, offsets));
-        ObjectLocations locations = new ObjectLocations(
-                ObjectLocations.getTableLocation(archive.getStore(), "cluster", table.id()), "lease");
         DataFileWriter writer =
-                new DataFileWriter(archive.getStore(), locations, table, ArchiveFile.ANY_SHARD, 1 << 26);
+                new DataFileWriter(archive.getStore(), getLocations(table), table, ArchiveFile.ANY_SHARD, 1 << 26);
         writer.appendRows(new Batch(columns, rows.size()));
+        commitChange(entry, change.apply(writer.finishFiles()));
+    }
+
+    private ObjectLocations getLocations(TableDefinition table) {
+        return new ObjectLocations(
+                ObjectLocations.getTableLocation(archive.getStore(), "cluster", table.id()), "lease");
+    }
+
+    private void commitChange(TableEntry entry, SnapshotChange change) {
         CatalogStore catalogStore = Reflection.newProxy(
                 CatalogStore.class,
-                (_, _, arguments) -> new CommitOutcome.Committed(new Catalog(
-                        catalog.getVersion() + 1,
-                        catalog.getContentVersion(),
-                        catalog.getTables().stream()
-                                .map(each ->
-                                        each.equals(entry) ? entry.withArchive((ArchivePointer) arguments[3]) : each)
-                                .toList())));
-        catalog = new ArchiveCommitter(archive, catalogStore, null, locations)
-                .commitChange(entry, change.apply(writer.finishFiles()));
+                (_, _, arguments) -> new CommitOutcome.Committed(
+                        replaceEntry(entry, entry.withArchive((ArchivePointer) arguments[3]))));
+        catalog = new ArchiveCommitter(archive, catalogStore, null, getLocations(entry.definition()))
+                .commitChange(entry, change);
+    }
+
+    private Catalog replaceEntry(TableEntry entry, TableEntry replacement) {
+        return new Catalog(
+                catalog.getVersion() + 1,
+                catalog.getContentVersion(),
+                catalog.getTables().stream()
+                        .map(each -> each.equals(entry) ? replacement : each)
+                        .toList());
     }
 
     /** Runs {@code fragment} through the union read, without any cache. */

@@ -27,16 +27,17 @@ import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -73,12 +74,22 @@ public final class ChangeReader {
     }
 
     /**
-     * Returns rows that have {@code columns}, and then the shard and the position of their change.
+     * The changes of some log ranges. Their rows have the requested columns, and then the shard and the position of their change.
+     *
+     * @param rows without the versions that the changes remove from files
+     * @param files those that may have such a version
+     * @param versionReader returns the versions that some of {@code files} have, and may wait for the object store
+     */
+    public record Changes(
+            SignedRows rows, List<ArchiveFile> files, Function<List<ArchiveFile>, List<EncodedBatch>> versionReader) {}
+
+    /**
+     * Reads the tails, and no data file.
      *
      * @param ranges of different shards; none starts before the coverage of {@code table}
      * @param excessListener receives the {@link ExcessBytes} of the rows on any thread, and throws if they are too many
      */
-    public SignedRows readChanges(
+    public Changes readChanges(
             TableEntry table, List<LogRange> ranges, List<Integer> columns, LongConsumer excessListener) {
         List<Long> coverage = archive.loadCoverage(table).positions();
         List<TailView> views = tails.getViews(
@@ -95,10 +106,22 @@ public final class ChangeReader {
                 unresolved.add(changes);
             }
         }
-        if (!unresolved.isEmpty()) {
-            rows.removed().addAll(readArchivedVersions(table, unresolved, columns, excessListener));
-        }
-        return rows;
+        List<ArchiveFile> candidates = unresolved.isEmpty() ? List.of() : planFiles(table, unresolved);
+        return new Changes(
+                rows,
+                candidates,
+                files -> readArchivedVersions(table.definition(), files, unresolved, columns, excessListener));
+    }
+
+    /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */
+    public void preloadTails(TableEntry table, List<Integer> shards, List<Long> endPositions) {
+        List<Long> coverage = archive.loadCoverage(table).positions();
+        tails.getViews(
+                table,
+                shards.stream()
+                        .map(shard -> new LogRange(
+                                shard, coverage.get(shard), Math.max(coverage.get(shard), endPositions.get(shard))))
+                        .toList());
     }
 
     /** Caches the columns, deletion vectors and key indexes of a table's newest files, until they have {@code maxRowCount} rows. */
@@ -141,16 +164,26 @@ public final class ChangeReader {
         }
     }
 
-    private Collection<EncodedBatch> readArchivedVersions(
-            TableEntry table, List<TailChanges> shards, List<Integer> columns, LongConsumer excessListener) {
-        TableDefinition definition = table.definition();
+    private List<ArchiveFile> planFiles(TableEntry table, List<TailChanges> shards) {
         ScanBounds bounds = KeyRanges.findKeyBounds(
-                definition,
+                table.definition(),
                 shards.stream()
                         .flatMap(changes -> changes.getLeadingKeys().stream())
                         .toList());
-        Map<Integer, List<ArchiveFile>> filesByShard = archive.loadSnapshot(table).planFiles(bounds).stream()
-                .collect(Collectors.groupingBy(ArchiveFile::shard));
+        Set<Integer> shardNumbers = shards.stream().map(TailChanges::getShard).collect(Collectors.toSet());
+        return archive.loadSnapshot(table).planFiles(bounds).stream()
+                .filter(file -> shardNumbers.contains(file.shard()))
+                .toList();
+    }
+
+    private List<EncodedBatch> readArchivedVersions(
+            TableDefinition definition,
+            List<ArchiveFile> candidates,
+            List<TailChanges> shards,
+            List<Integer> columns,
+            LongConsumer excessListener) {
+        Map<Integer, List<ArchiveFile>> filesByShard =
+                candidates.stream().collect(Collectors.groupingBy(ArchiveFile::shard));
         Cache<RowGroupKey, List<ColumnBlocks>> rowGroups = recentRowGroups.get(
                 new Projection(definition, columns),
                 _ -> Caffeine.newBuilder().executor(Runnable::run).weakValues().build());
@@ -184,7 +217,7 @@ public final class ChangeReader {
             }
             tasks.awaitCompletion();
         }
-        return versions;
+        return List.copyOf(versions);
     }
 
     /** Returns the position of the change that supersedes each row. */

@@ -12,6 +12,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
@@ -88,7 +89,7 @@ final class DiskHistory {
                         isReadAhead ? TimeRanges.NONE : times,
                         null,
                         isReadAhead ? appendNextPeriods(times) : TimeRanges.NONE,
-                        true,
+                        LoadPolicy.WAITING,
                         Medium.DISK),
                 memory);
         if (!delta.hasOutput()) {

@@ -11,6 +11,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -94,7 +95,7 @@ final class TableCubes {
                                     TimeRanges.NONE,
                                     null,
                                     TimeRanges.NONE,
-                                    true,
+                                    LoadPolicy.WAITING,
                                     Medium.MEMORY),
                             new MemoryBudget(Long.MAX_VALUE)));
             checkState(

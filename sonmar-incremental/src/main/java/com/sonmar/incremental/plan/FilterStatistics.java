@@ -1,50 +1,61 @@
 package com.sonmar.incremental.plan;
 
+import com.google.common.collect.Maps;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 
-/** Counts the distinct values that the filters of a table's recent fragments select in each column. Thread-safe. */
+/** Estimates the number of distinct values that the filters of a table's recent fragments select in each column. Thread-safe. */
 public final class FilterStatistics {
-    private static final int MAX_VALUE_COUNT = 256;
+    /** Linear counting in this many bits is accurate up to about 100,000 values. */
+    private static final int BIT_COUNT = 1 << 14;
 
     /** Two values of a column, such as sales and refunds, are usually different panels and not one panel's scopes. */
     private static final int MIN_VARYING_VALUE_COUNT = 3;
 
-    private volatile ConcurrentMap<Integer, Set<Integer>> current = new ConcurrentHashMap<>();
-    private volatile Map<Integer, Set<Integer>> previous = Map.of();
+    private Map<Integer, BitSet> currentByFieldId = new HashMap<>();
+    private Map<Integer, BitSet> previousByFieldId = Map.of();
 
     public void recordFilters(Fragment fragment) {
         fragment.bounds().ranges().forEach((column, ranges) -> {
-            if (!column.equals(fragment.table().timeColumn())
+            if (column >= 0
+                    && !column.equals(fragment.table().timeColumn())
                     && !ranges.isEmpty()
                     && ranges.getFirst().low().equals(ranges.getFirst().high())) {
-                Set<Integer> values = current.computeIfAbsent(column, _ -> ConcurrentHashMap.newKeySet());
-                if (values.size() < MAX_VALUE_COUNT) {
-                    // No budget counts these sets, so they hold only hashes.
-                    values.add(2 * ranges.getFirst().low().hashCode()
-                            + ranges.getLast().high().hashCode());
+                long hash = VectorHashes.hashLong(
+                        (long) Objects.hashCode(ranges.getFirst().low().object()) << Integer.SIZE
+                                ^ Objects.hashCode(ranges.getLast().high().object()));
+                synchronized (this) {
+                    getBitmap(fragment.table().columns().get(column).id()).set(Math.floorMod(hash, BIT_COUNT));
                 }
             }
         });
     }
 
-    /** Returns the number of distinct equalities and lists on each column that has any. */
-    public NavigableMap<Integer, Integer> countValues() {
+    /** Returns the number of distinct equalities and lists on each column of {@code table} that has any, by column index. */
+    public synchronized NavigableMap<Integer, Integer> countValues(TableDefinition table) {
         NavigableMap<Integer, Integer> counts = new TreeMap<>();
-        List.of(previous, current)
-                .forEach(period -> period.forEach((column, values) -> counts.merge(column, values.size(), Math::max)));
+        for (int column = 0; column < table.columns().size(); column++) {
+            for (Map<Integer, BitSet> period : List.of(previousByFieldId, currentByFieldId)) {
+                if (period.get(table.columns().get(column).id()) instanceof BitSet bitmap) {
+                    double clearFraction = (double) Math.max(1, BIT_COUNT - bitmap.cardinality()) / BIT_COUNT;
+                    counts.merge(column, (int) Math.round(-BIT_COUNT * Math.log(clearFraction)), Math::max);
+                }
+            }
+        }
         return counts;
     }
 
     /** Returns the columns whose equalities differ between panels, in descending order of their number. */
-    public List<Integer> listVaryingColumns() {
-        return countValues().entrySet().stream()
+    public List<Integer> listVaryingColumns(TableDefinition table) {
+        return countValues(table).entrySet().stream()
                 .filter(entry -> entry.getValue() >= MIN_VARYING_VALUE_COUNT)
                 .sorted(Map.Entry.<Integer, Integer>comparingByValue().reversed())
                 .map(Map.Entry::getKey)
@@ -52,8 +63,25 @@ public final class FilterStatistics {
     }
 
     /** Forgets the filters that have not been recorded since the previous call. */
-    public void startPeriod() {
-        previous = current;
-        current = new ConcurrentHashMap<>();
+    public synchronized void startPeriod() {
+        previousByFieldId = currentByFieldId;
+        currentByFieldId = new HashMap<>();
+    }
+
+    /** Returns the input of another worker's {@link #addBitmaps}, by field ID. */
+    public synchronized Map<Integer, long[]> exportBitmaps() {
+        FilterStatistics united = new FilterStatistics();
+        List.of(previousByFieldId, currentByFieldId)
+                .forEach(period -> period.forEach(
+                        (fieldId, bitmap) -> united.getBitmap(fieldId).or(bitmap)));
+        return Map.copyOf(Maps.transformValues(united.currentByFieldId, BitSet::toLongArray));
+    }
+
+    public synchronized void addBitmaps(Map<Integer, long[]> bitmapsByFieldId) {
+        bitmapsByFieldId.forEach((fieldId, words) -> getBitmap(fieldId).or(BitSet.valueOf(words)));
+    }
+
+    private BitSet getBitmap(int fieldId) {
+        return currentByFieldId.computeIfAbsent(fieldId, _ -> new BitSet());
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.fragment.Fragment;
@@ -11,7 +12,7 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.incremental.request.TableKey;
+import com.sonmar.incremental.request.TableIdentity;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * An aggregating fragment, divided into its time conditions and the rest.
  *
  * @param body the fragment without the conjuncts of its window
- * @param shape the body with a placeholder for each nested time condition
+ * @param shape the body with a placeholder for each nested time condition, and with column numbers that no ALTER TABLE changes
  */
 public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions conditions) {
     private static final int EXPRESSION_NODE_BYTES = 128;
@@ -56,7 +57,7 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
                     : TimeConditions.Condition.match(node, fragment);
             return condition != null && nested.add(condition) ? PLACEHOLDER : node;
         }));
-        return Optional.of(new ViewPlan(body, shape, new TimeConditions(times, window, nested)));
+        return Optional.of(new ViewPlan(body, nameColumnsById(shape), new TimeConditions(times, window, nested)));
     }
 
     public Fragment getFragment() {
@@ -124,9 +125,9 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
                 fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), stages, fragment.output());
     }
 
-    public ViewKey createKey(TableKey table) {
+    public ViewKey createKey() {
         return new ViewKey(
-                table.withoutContent(),
+                TableIdentity.of(getFragment().table()),
                 getFragment().context().timeZone(),
                 List.of(
                         shape.conjuncts(),
@@ -146,6 +147,14 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
             hash = hashExpression(hash, expression);
         }
         return Long.hashCode(hash);
+    }
+
+    /** A table's column gets twice its field ID, and a joined column an odd number. */
+    private static FlatFragment nameColumnsById(FlatFragment flat) {
+        List<Column> columns = flat.fragment().table().columns();
+        return flat.rewriteExpressions(expression -> Expressions.remapColumns(
+                expression,
+                index -> index < columns.size() ? 2 * columns.get(index).id() : 2 * (index - columns.size()) + 1));
     }
 
     private static long estimateExpressionBytes(Expression expression) {

@@ -55,12 +55,11 @@ public sealed interface CacheRequest {
             TimeRanges addedTimes,
             @Nullable Removal removal,
             TimeRanges upcomingTimes,
-            boolean waitsForRows,
+            LoadPolicy policy,
             Medium medium)
             implements CacheRequest {
         public Delta withShards(List<Integer> newShards) {
-            return new Delta(
-                    cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, waitsForRows, medium);
+            return new Delta(cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, policy, medium);
         }
     }
 

@@ -43,6 +43,12 @@ public record TableCut(TableEntry entry, long catalogVersion, ContentVersion con
                 && createKey().withoutContent().equals(later.createKey().withoutContent());
     }
 
+    /** Like {@link #isPredecessorOf}, also across changes of the columns outside the {@link TableIdentity}. */
+    public boolean precedesCut(TableCut later) {
+        return catalogVersion < later.catalogVersion
+                && TableIdentity.of(getDefinition()).equals(TableIdentity.of(later.getDefinition()));
+    }
+
     public TableCut withPositions(Positions newPositions) {
         return new TableCut(entry, catalogVersion, content, newPositions);
     }

@@ -13,11 +13,10 @@ public record TableSnapshots(Archive archive, Supplier<Catalog> cachedCatalog) {
      * the table has been dropped, or its key has changed.
      */
     public Optional<TableCut> findNewest(TableCut cut) {
-        return findNewestContent(cut)
-                .filter(newest -> newest.content().id() == cut.content().id());
+        return findNewestContent(cut).filter(newest -> newest.createKey().equals(cut.createKey()));
     }
 
-    /** Like {@link #findNewest}, also across imports and removals of expired rows. */
+    /** Like {@link #findNewest}, also across imports, removals of expired rows and changes of the columns. */
     public Optional<TableCut> findNewestContent(TableCut cut) {
         Catalog catalog = cachedCatalog.get();
         if (catalog.getVersion() <= cut.catalogVersion()) {
@@ -26,7 +25,7 @@ public record TableSnapshots(Archive archive, Supplier<Catalog> cachedCatalog) {
         return catalog.findTable(cut.getDefinition().id())
                 .map(entry -> TableCut.create(
                         archive, entry, catalog.getVersion(), cut.positions().max(loadCoverage(entry))))
-                .filter(cut::isPredecessorOf);
+                .filter(cut::precedesCut);
     }
 
     public Positions loadCoverage(TableEntry entry) {

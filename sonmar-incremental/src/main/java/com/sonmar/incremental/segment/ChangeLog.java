@@ -3,22 +3,21 @@ package com.sonmar.incremental.segment;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.BinarySearch;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.union.SignedRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A table's recent changes in some shards, as a chain of {@link ChangeSet}s that is read from the tails on demand. Thread-safe. */
 final class ChangeLog {
@@ -31,8 +30,12 @@ final class ChangeLog {
     private static final int REQUIRED_BYTES_FACTOR = 5;
 
     private final StoreSource source;
+    private final ChangeSetReader reader;
     private final SingleFlight appends = new SingleFlight();
-    private final SingleFlight repairs = new SingleFlight();
+
+    /** Runs repairs and merges, each of which would make the other start over. */
+    private final SingleFlight rewrites = new SingleFlight();
+
     private final AtomicReference<Positions> requestedEnd;
 
     /** Never empty. Each set starts where the previous one ends. */
@@ -41,22 +44,25 @@ final class ChangeLog {
     /** The end of the sets that {@link #mergeSets} has seen. */
     private Positions mergedEnd;
 
-    ChangeLog(StoreSource source) {
+    /** See {@link ChangeSetReader} for {@code demandedTimes}. */
+    ChangeLog(StoreSource source, Supplier<TimeRanges> demandedTimes) {
         this.source = source;
+        reader = new ChangeSetReader(source, demandedTimes);
         mergedEnd = source.getCut().positions();
         requestedEnd = new AtomicReference<>(mergedEnd);
-        sets = List.of(new ChangeSet(
-                new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE, System.nanoTime()));
+        sets = List.of(ChangeSet.create(new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE));
     }
 
     /** Starts with the sets of {@code predecessor}, except for their rows within {@code invalidTimes}. Call it before any other method. */
-    void inheritSets(ChangeLog predecessor, TimeRanges invalidTimes) {
+    void inheritSets(ChangeLog predecessor, ColumnTranslation translation, TimeRanges invalidTimes) {
         sets = predecessor.sets.stream()
+                .map(ChangeSet::absorbLookups)
                 .map(set -> new ChangeSet(
                         set.window(),
-                        set.columns(),
-                        set.segments(),
+                        translation.retainColumns(set.columns()),
+                        translation.translateSegments(set.segments()),
                         set.discardedTimes().unite(invalidTimes),
+                        Transforms.mapList(set.lookups(), lookup -> ChangeSet.Lookup.createSkipped(lookup.times())),
                         set.createdNanos()))
                 .toList();
         mergedEnd = getEnd();
@@ -83,7 +89,11 @@ final class ChangeLog {
         while (!positions.isAtOrBefore(getEnd())) {
             requestedEnd.accumulateAndGet(positions, Positions::max);
             appends.startOrAwait(() -> {
-                ChangeSet set = readSet(source.getCut(), new LogWindow(getEnd(), requireNonNull(requestedEnd.get())));
+                ChangeSet set = reader.readSet(
+                        source.getCut(),
+                        new LogWindow(getEnd(), requireNonNull(requestedEnd.get())),
+                        List.of(),
+                        TimeRanges.NONE);
                 updateSets(chain -> chain.add(set));
             });
         }
@@ -101,29 +111,49 @@ final class ChangeLog {
                 new LogWindow(from.positions().min(to), from.positions().max(to));
         readUpTo(span.end());
         List<ChangeSet> chain = sets;
-        while (!isComplete(chain, span, columns)) {
+        while (!isComplete(chain, span, columns, from.times())) {
             TableCut cut = source.getCut();
             if (!isInTails(cut, span.start())) {
                 return false;
             }
-            repairs.startOrAwait(() -> repairSets(cut, span, columns));
+            rewrites.startOrAwait(() -> repairSets(cut, span, columns, from.times()));
             chain = sets;
         }
-        LogWindow forward = new LogWindow(from.positions(), to);
-        LogWindow backward = new LogWindow(to, from.positions());
         for (ChangeSet set : selectSets(chain, span)) {
-            if (!set.discardedTimes().isEmpty()
-                    && !set.discardedTimes().intersect(from.times()).isEmpty()) {
+            if (!planSet(set, from, to, reads)) {
                 return false;
             }
-            addReads(set, forward, false, from.times(), reads);
-            addReads(set, backward, true, from.times(), reads);
+        }
+        return true;
+    }
+
+    /** Like {@link #planReads} for one set. It waits only for the lookups in files of the times of {@code from}. */
+    private static boolean planSet(ChangeSet set, ChangeWindow from, Positions to, List<SegmentRead> reads) {
+        if (!set.discardedTimes().isEmpty()
+                && !set.discardedTimes().intersect(from.times()).isEmpty()) {
+            return false;
+        }
+        addReads(set, new LogWindow(from.positions(), to), false, from.times(), reads);
+        addReads(set, new LogWindow(to, from.positions()), true, from.times(), reads);
+        for (ChangeSet.Lookup lookup : set.lookups()) {
+            if (lookup.removals() instanceof CompletableFuture<ChangeSet> removals
+                    && lookup.overlaps(from.times())
+                    && !planSet(Futures.getResult(removals), from, to, reads)) {
+                return false;
+            }
         }
         return true;
     }
 
     /** Merges the newest sets. One thread calls it. */
     void mergeSets() {
+        rewrites.runOrAwait(() -> {
+            updateSets(chain -> chain.replaceAll(ChangeSet::absorbLookups));
+            mergeNewSets();
+        });
+    }
+
+    private void mergeNewSets() {
         List<ChangeSet> chain = sets;
         int newStart = BinarySearch.findPartitionPoint(
                 0, chain.size(), index -> chain.get(index).window().end().isAtOrBefore(mergedEnd));
@@ -198,41 +228,46 @@ final class ChangeLog {
                                 .isAtOrBefore(chain.get(index).window().start())));
     }
 
-    private static boolean isComplete(List<ChangeSet> chain, LogWindow span, List<Integer> columns) {
+    private static boolean isComplete(List<ChangeSet> chain, LogWindow span, List<Integer> columns, TimeRanges times) {
         for (ChangeSet set : selectSets(chain, span)) {
-            if (lacksColumns(set, columns)) {
+            if (set.lacksRows(columns, times)) {
                 return false;
             }
         }
         return chain.getFirst().window().start().isAtOrBefore(span.start());
     }
 
-    private static boolean lacksColumns(ChangeSet set, List<Integer> columns) {
-        return !set.segments().isEmpty() && !set.columns().containsAll(columns);
-    }
-
-    /**
-     * Reads the changes of {@code span} that precede the chain. If a set lacks a column, that set and all earlier ones
-     * are replaced by what the tails still have.
-     */
-    private void repairSets(TableCut cut, LogWindow span, List<Integer> columns) {
+    /** Reads the sets of {@code span} again that lack a column or a lookup, and the changes that precede the chain. */
+    private void repairSets(TableCut cut, LogWindow span, List<Integer> columns, TimeRanges times) {
         List<ChangeSet> chain = sets;
-        if (isComplete(chain, span, columns)) {
+        if (isComplete(chain, span, columns, times)) {
             return;
         }
-        int staleCount = chain.size();
-        while (staleCount > 0 && !lacksColumns(chain.get(staleCount - 1), columns)) {
-            staleCount--;
-        }
-        Positions chainStart = chain.getFirst().window().start();
-        Positions end = staleCount == 0
-                ? chainStart
-                : chain.get(staleCount - 1).window().end();
+        List<ChangeSet> stale = selectSets(chain, span).stream()
+                .filter(set -> set.lacksRows(columns, times))
+                .toList();
         Positions coverage = source.getContext().snapshots().loadCoverage(cut.entry());
+        if (!stale.isEmpty() && coverage.isAtOrBefore(stale.getFirst().window().start())) {
+            List<ChangeSet> replaced =
+                    chain.subList(chain.indexOf(stale.getFirst()), chain.indexOf(stale.getLast()) + 1);
+            ChangeSet set = reader.readSet(
+                    cut,
+                    new LogWindow(
+                            stale.getFirst().window().start(),
+                            stale.getLast().window().end()),
+                    columns,
+                    times);
+            updateSets(current -> replaceSets(current, replaced, set));
+            return;
+        }
+        // The last stale set and all earlier ones are replaced by what the tails still have.
+        Positions chainStart = chain.getFirst().window().start();
+        Positions end = stale.isEmpty() ? chainStart : stale.getLast().window().end();
         if (!coverage.isAtOrBefore(end)) {
             end = chain.getLast().window().end();
         }
-        ChangeSet set = readSet(cut, new LogWindow(chainStart.min(span.start()).max(coverage), end));
+        ChangeSet set =
+                reader.readSet(cut, new LogWindow(chainStart.min(span.start()).max(coverage), end), columns, times);
         updateSets(current -> {
             int count = BinarySearch.findPartitionPoint(
                     0,
@@ -241,7 +276,7 @@ final class ChangeLog {
                             .window()
                             .end()
                             .isAtOrBefore(set.window().end()));
-            // Otherwise a merge or a trim has moved the boundary, and the caller tries again.
+            // Otherwise a trim has moved the boundary, and the caller tries again.
             if (count == current.size()
                     || current.get(count).window().start().equals(set.window().end())) {
                 current.subList(0, count).clear();
@@ -250,56 +285,32 @@ final class ChangeLog {
         });
     }
 
-    /** Changes whose large values do not fit on the heap are discarded, so the views that need them start over. */
-    private ChangeSet readSet(TableCut cut, LogWindow window) {
-        List<Integer> columns = source.getColumns();
-        AtomicLong excessBytes = new AtomicLong();
-        SignedRows rows;
-        try {
-            rows = source.getContext()
-                    .changes()
-                    .readChanges(
-                            cut.entry(),
-                            window.start().listRanges(window.end(), source.getShards()),
-                            columns,
-                            byteCount -> source.checkExcessBytes(excessBytes.addAndGet(byteCount)));
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.OUT_OF_MEMORY) {
-                throw e;
-            }
-            return new ChangeSet(window, columns, List.of(), TimeRanges.ALL, System.nanoTime());
-        }
-        return new ChangeSet(window, columns, writeSegments(rows, columns), TimeRanges.NONE, System.nanoTime());
-    }
-
     private ChangeSet combineSets(List<ChangeSet> merged) {
-        List<ChangeSet> nonempty =
-                merged.stream().filter(set -> !set.segments().isEmpty()).toList();
-        List<Integer> columns = nonempty.stream()
+        LogWindow window = new LogWindow(
+                merged.getFirst().window().start(), merged.getLast().window().end());
+        List<Integer> columns = merged.stream()
+                .filter(ChangeSet::mayHaveRows)
                 .map(ChangeSet::columns)
-                .min(Comparator.comparingInt(List::size))
+                .reduce((left, right) -> left.stream().filter(right::contains).toList())
                 .orElse(List.of());
         List<Segment> segments =
-                nonempty.stream().flatMap(set -> set.segments().stream()).toList();
+                merged.stream().flatMap(set -> set.segments().stream()).toList();
+        if (merged.stream().filter(set -> !set.segments().isEmpty()).count() > 1) {
+            segments = reader.createSet(
+                            window,
+                            columns,
+                            Segment.listRows(segments, ChangeSet.appendLogColumns(columns), source.getExcludedShards()))
+                    .segments();
+        }
         return new ChangeSet(
-                new LogWindow(
-                        merged.getFirst().window().start(),
-                        merged.getLast().window().end()),
-                columns,
-                nonempty.size() > 1
-                        ? writeSegments(Segment.listRows(segments, ChangeSet.appendLogColumns(columns)), columns)
-                        : segments,
-                TimeRanges.NONE,
-                merged.getLast().createdNanos());
-    }
-
-    private List<Segment> writeSegments(SignedRows rows, List<Integer> columns) {
-        return rows.countRows() == 0
-                ? List.of()
-                : ChangeSet.writeSegments(
-                        rows,
-                        source.createWriter(ChangeSet.appendLogColumns(columns)),
-                        source.getContext().scheduler());
+                        window,
+                        columns,
+                        segments,
+                        TimeRanges.NONE,
+                        List.of(),
+                        merged.getLast().createdNanos())
+                .withLookups(
+                        merged.stream().flatMap(set -> set.lookups().stream()).toList());
     }
 
     /** A set that has lost segments is never merged. */

@@ -2,6 +2,7 @@ package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -15,11 +16,12 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Runs the fragments of one delta request over a store's segments. */
+/** Runs the fragments of one delta request over a store's segments. They may have been planned for other definitions of its table. */
 final class DeltaEvaluator {
     /** Opening a segment costs about as much as scanning this many rows. */
     private static final int SEGMENT_COST = 1000;
@@ -35,6 +37,15 @@ final class DeltaEvaluator {
     private final List<Scan> scans = new ArrayList<>();
     private final List<FragmentExecutor> addingExecutors = new ArrayList<>();
     private final List<FragmentExecutor> removingExecutors = new ArrayList<>();
+
+    /** A fragment, with its scan columns as the store numbers them. */
+    private record Input(Fragment fragment, ColumnTranslation translation, List<Integer> columns) {
+        static Input create(Fragment fragment, SegmentStore store) {
+            ColumnTranslation translation =
+                    new ColumnTranslation(fragment.table(), store.getSource().getTable());
+            return new Input(fragment, translation, translation.translateColumns(fragment.columns()));
+        }
+    }
 
     private record Scan(FragmentExecutor executor, List<Integer> columns, SegmentRead read, int[] rowRanges) {
         long getCost() {
@@ -52,40 +63,68 @@ final class DeltaEvaluator {
         this.memory = memory;
     }
 
+    /** Returns whether the definition of the table in {@code store} has every column of {@code fragment}. */
+    static boolean hasColumns(SegmentStore store, Fragment fragment) {
+        return !Input.create(fragment, store).columns.contains(SegmentLayout.DROPPED);
+    }
+
     CacheResult computeDelta() {
-        Fragment fragment = request.fragment();
-        store.recordUse(fragment);
-        Optional<CacheOutcome> miss = planAdditions().or(this::planRemoval);
+        Input input = Input.create(request.fragment(), store);
+        Optional<CacheOutcome> miss =
+                recordUse(input).or(() -> planAdditions(input)).or(this::planRemoval);
         if (miss.isEmpty() || miss.get() == CacheOutcome.COLD) {
-            store.getLoader().prefetchTimes(describeRows(request.upcomingTimes(), fragment));
+            store.getLoader().prefetchTimes(describeRows(request.upcomingTimes(), input));
             if (request.removal() instanceof CacheRequest.Removal removal) {
-                prefetchBeyond(removal.rows().times().unite(request.addedTimes()), fragment);
+                prefetchBeyond(removal.rows().times().unite(request.addedTimes()), input);
             }
         }
         return miss.map(CacheResult::of).orElseGet(this::runScans);
     }
 
-    private void prefetchBeyond(TimeRanges edges, Fragment fragment) {
-        long lookahead = TimeColumn.fromDuration(fragment.table(), MOVING_BOUND_LOOKAHEAD);
+    private Optional<CacheOutcome> recordUse(Input input) {
+        if (input.columns.contains(SegmentLayout.DROPPED)) {
+            return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
+        }
+        long startTime = Math.min(
+                request.addedTimes().findMinTime(), request.upcomingTimes().findMinTime());
+        for (ChangeWindow window : request.windows()) {
+            startTime = Math.min(startTime, window.times().findMinTime());
+        }
+        if (request.removal() instanceof CacheRequest.Removal removal) {
+            startTime = Math.min(startTime, removal.rows().times().findMinTime());
+        }
+        return store.recordUse(
+                        input.fragment,
+                        input.columns,
+                        startTime,
+                        request.policy().isRepeated())
+                ? Optional.empty()
+                : Optional.of(CacheOutcome.FIRST_EXECUTION);
+    }
+
+    private void prefetchBeyond(TimeRanges edges, Input input) {
+        long lookahead = TimeColumn.fromDuration(input.fragment.table(), MOVING_BOUND_LOOKAHEAD);
         TimeRanges.Builder times = new TimeRanges.Builder();
         for (int range = 0; range < edges.getRangeCount(); range++) {
             times.addRange(edges.getEnd(range), LongMath.saturatedAdd(edges.getEnd(range), lookahead));
         }
-        store.getLoader().prefetchTimes(describeRows(times.build(), fragment));
+        store.getLoader().prefetchTimes(describeRows(times.build(), input));
     }
 
-    private Optional<CacheOutcome> planAdditions() {
-        Fragment fragment = request.fragment();
+    private Optional<CacheOutcome> planAdditions(Input input) {
         Positions positions = request.cut().positions();
         List<SegmentRead> reads = new ArrayList<>();
         for (ChangeWindow window : request.windows()) {
-            if (!store.getChanges().planReads(window, positions, fragment.columns(), reads)) {
+            if (!store.getChanges().planReads(window, positions, input.columns, reads)) {
                 return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
         }
-        Optional<CacheOutcome> miss =
-                store.planRows(describeRows(request.addedTimes(), fragment), positions, request.waitsForRows(), reads);
-        addScans(fragment, reads, false);
+        Optional<CacheOutcome> miss = store.planRows(
+                describeRows(request.addedTimes(), input),
+                positions,
+                request.policy().waitsForRows(),
+                reads);
+        addScans(input, reads, false);
         return miss;
     }
 
@@ -93,20 +132,33 @@ final class DeltaEvaluator {
         if (!(request.removal() instanceof CacheRequest.Removal(Fragment fragment, ChangeWindow rows))) {
             return Optional.empty();
         }
-        store.recordUse(fragment);
+        Input input = Input.create(fragment, store);
         List<SegmentRead> reads = new ArrayList<>();
-        Optional<CacheOutcome> miss =
-                store.planRows(describeRows(rows.times(), fragment), rows.positions(), request.waitsForRows(), reads);
-        addScans(fragment, reads, true);
+        Optional<CacheOutcome> miss = recordUse(input)
+                .or(() -> store.planRows(
+                        describeRows(rows.times(), input),
+                        rows.positions(),
+                        request.policy().waitsForRows(),
+                        reads));
+        addScans(input, reads, true);
         return miss;
     }
 
-    private RequiredRows describeRows(TimeRanges times, Fragment fragment) {
-        return new RequiredRows(times, fragment.columns(), fragment.context().nowMicros(), request.medium());
+    private RequiredRows describeRows(TimeRanges times, Input input) {
+        return new RequiredRows(
+                times,
+                input.columns,
+                input.fragment.context().nowMicros(),
+                request.medium(),
+                request.policy().isRepeated());
     }
 
-    private void addScans(Fragment fragment, List<SegmentRead> reads, boolean isInverted) {
-        RowLookup lookup = new RowLookup(fragment.bounds());
+    private void addScans(Input input, List<SegmentRead> reads, boolean isInverted) {
+        Fragment fragment = input.fragment;
+        RowLookup lookup = new RowLookup(
+                new ScanBounds(input.translation.translateKeys(fragment.bounds().ranges())));
+        BitSet excludedShards = StoreSource.complementShards(request.cut(), request.shards());
+        excludedShards.or(store.getSource().getExcludedShards());
         for (boolean isRemoval : List.of(false, true)) {
             FragmentExecutor executor = null;
             for (SegmentRead read : reads) {
@@ -117,7 +169,7 @@ final class DeltaEvaluator {
                                 new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), memory);
                         (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);
                     }
-                    scans.add(new Scan(executor, fragment.columns(), read, rowRanges));
+                    scans.add(new Scan(executor, input.columns, read.excludeShards(excludedShards), rowRanges));
                 }
             }
         }

@@ -6,7 +6,7 @@ import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The rows whose time is from {@code start} to {@code end}, exclusive, as they are at {@code positions}. */
+/** The rows whose time is from {@code start} to {@code end}, exclusive, as they are at {@code positions}. Each segment has {@code columns} and the shard. */
 record Partition(
         long start,
         long end,
@@ -23,6 +23,10 @@ record Partition(
 
     Partition withRows(Positions newPositions, List<Segment> newSegments) {
         return new Partition(start, end, newPositions, columns, newSegments, medium, lastUseNanos);
+    }
+
+    Partition withColumns(List<Integer> newColumns) {
+        return new Partition(start, end, positions, newColumns, segments, medium, lastUseNanos);
     }
 
     long getRowCount() {

@@ -52,7 +52,12 @@ final class PartitionLoader implements AutoCloseable {
     /** The positions at which the running loads read their rows. */
     private final List<Positions> loadPositions = new CopyOnWriteArrayList<>();
 
-    private record Load(TimeRanges times, Medium medium, long estimatedBytes, CompletableFuture<Boolean> completion) {}
+    private record Load(
+            TimeRanges times,
+            List<Integer> requiredColumns,
+            Medium medium,
+            long estimatedBytes,
+            CompletableFuture<Boolean> completion) {}
 
     PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
         this.source = source;
@@ -70,6 +75,10 @@ final class PartitionLoader implements AutoCloseable {
 
     boolean hasLoads() {
         return !loads.isEmpty();
+    }
+
+    TimeRanges listLoadTimes() {
+        return loads.stream().map(Load::times).reduce(TimeRanges.NONE, TimeRanges::unite);
     }
 
     List<Positions> listLoadPositions() {
@@ -128,23 +137,29 @@ final class PartitionLoader implements AutoCloseable {
         TimeRanges missing = findUnrequestedTimes(
                 aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), rows.columns());
         ArchivedTimes archived = ArchivedTimes.planFiles(snapshot, missing);
-        double excessRowBytes = source.estimateExcessRowBytes(cut, archived.files());
-        double rowBytes = (ESTIMATED_VALUE_BYTES * source.getColumns().size()
-                        + excessRowBytes
-                        + (table.isKeyed() ? Long.BYTES : 0))
+        List<Integer> columns = source.listColumns(rows.columns(), missing);
+        double excessRowBytes = source.estimateExcessRowBytes(cut, columns, archived.files());
+        double rowBytes = (ESTIMATED_VALUE_BYTES * columns.size() + excessRowBytes + (table.isKeyed() ? Long.BYTES : 0))
                 * source.getShards().size()
                 / cut.listShards().size();
-        if (!budget.admitsLoad(rows.medium(), (long) (rowBytes * archived.estimateRowCount()), (long)
-                (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, rows.nowMicros()))))) {
+        long totalBytes = (long) (rowBytes * archived.estimateRowCount());
+        if ((!rows.isRepeated() && !budget.hasFreeSpace(rows.medium(), totalBytes))
+                || !budget.admitsLoad(rows.medium(), totalBytes, (long)
+                        (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, rows.nowMicros()))))) {
             return false;
         }
-        long rowWeight = SegmentWriter.computeWeight(1, source.getColumns().size(), (long) excessRowBytes);
+        long rowWeight = SegmentWriter.computeWeight(1, columns.size(), (long) excessRowBytes);
         for (TimeRanges part : archived.divideTimes(Math.ceilDiv(RangeReader.MAX_BUFFERED_ROW_COUNT, rowWeight))
                 .reversed()) {
             for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
                 if (!unit.isEmpty()) {
                     long rowCount = archived.estimateRowCount(unit);
-                    Load load = new Load(unit, rows.medium(), (long) (rowBytes * rowCount), new CompletableFuture<>());
+                    Load load = new Load(
+                            unit,
+                            rows.columns(),
+                            rows.medium(),
+                            (long) (rowBytes * rowCount),
+                            new CompletableFuture<>());
                     loads.add(load);
                     if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount * rowWeight)))) {
                         load.completion.completeExceptionally(createClosedError());
@@ -193,8 +208,13 @@ final class PartitionLoader implements AutoCloseable {
             TableCut cut = currentCut.get();
             loadPositions.add(cut.positions());
             try {
-                partitions.putPartitions(
-                        new RangeReader(source, cut, load.times, source.getColumns(), load.medium).readPartitions());
+                partitions.putPartitions(new RangeReader(
+                                source,
+                                cut,
+                                load.times,
+                                source.listColumns(load.requiredColumns, load.times),
+                                load.medium)
+                        .readPartitions());
             } finally {
                 loadPositions.remove(cut.positions());
                 permits.release();

@@ -13,6 +13,7 @@ import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Adds rows to partitions. It divides those that grow large, and cancels removed rows against added ones. Thread-safe. */
-record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
+record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excludedShards) {
     /** The edge of a window filters a whole partition by time, and a first execution looks up every partition. */
     static final int TARGET_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 2;
 
@@ -173,7 +174,7 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
     }
 
     private SignedRows listRows(List<Segment> segments) {
-        return Segment.listRows(segments, writer.layout().columns());
+        return Segment.listRows(segments, writer.layout().columns(), excludedShards);
     }
 
     private static List<Segment> selectSegments(Partition partition, boolean isRemoval) {

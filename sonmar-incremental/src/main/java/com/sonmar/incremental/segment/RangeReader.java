@@ -3,6 +3,7 @@ package com.sonmar.incremental.segment;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.HiddenColumn;
@@ -13,12 +14,12 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.union.ExcessBytes;
-import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.SignedRows;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -35,6 +36,9 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
     /** Late rows are archived in row groups up to this size, whose times many loads overlap. */
     private static final int MAX_CACHED_RUN_ROW_COUNT = 1 << 15;
 
+    /** @param shard that of every row, or {@link ArchiveFile#ANY_SHARD} */
+    private record ShardRun(RowRun rows, int shard) {}
+
     List<Partition> readPartitions() {
         List<Partition> partitions = IntStream.range(0, times.getRangeCount())
                 .mapToObj(range -> new Partition(
@@ -46,14 +50,15 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         medium,
                         new AtomicLong(System.nanoTime())))
                 .toList();
-        for (List<RowRun> runs :
-                Batching.divideByWeight(openRuns(), this::computeWeight, 2L * MAX_BUFFERED_ROW_COUNT)) {
-            List<EncodedBatch> rows = mapConcurrently(runs, this::readRun);
-            partitions = new PartitionWriter(
-                            source.createWriter(columns), source.getContext().scheduler())
-                    .addRows(partitions, new SignedRows(rows, List.of()), cut.positions()).stream()
-                            .flatMap(List::stream)
-                            .toList();
+        for (List<ShardRun> runs :
+                Batching.divideByWeight(openRuns(), run -> computeWeight(run.rows), 2L * MAX_BUFFERED_ROW_COUNT)) {
+            List<EncodedBatch> rows = mapConcurrently(runs, run -> readRun(run.rows, run.shard));
+            partitions = source
+                    .createPartitionWriter(columns)
+                    .addRows(partitions, new SignedRows(rows, List.of()), cut.positions())
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
         }
         return partitions;
     }
@@ -64,7 +69,7 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         return SegmentWriter.computeWeight(run.estimateRowCount(), columns.size(), excessBytes);
     }
 
-    private List<RowRun> openRuns() {
+    private List<ShardRun> openRuns() {
         ScanBounds bounds = TimeColumn.toBounds(cut.getDefinition(), times);
         List<Split> splits = SplitPlanner.planSplits(
                 source.getContext().snapshots().archive(),
@@ -78,24 +83,25 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         .filter(run -> !times.equals(TimeRanges.NULLS)
                                 || split instanceof Split.Tail
                                 || run.getMaxTime() == Long.MAX_VALUE)
-                        .map(RowRun.class::cast)
+                        .map(run -> new ShardRun(run, getShard(split)))
                         .toList());
     }
 
-    private boolean isRequired(Split split) {
+    private static int getShard(Split split) {
         return switch (split) {
-            case Split.Tail tail -> source.getShards().contains(tail.range().shard());
-            case Split.File(ArchiveFile file, LogRange _) ->
-                (file.shard() == ArchiveFile.ANY_SHARD || source.getShards().contains(file.shard()))
-                        && (file.day() == null || !times.equals(TimeRanges.NULLS));
+            case Split.Tail tail -> tail.range().shard();
+            case Split.File file -> file.file().shard();
         };
     }
 
-    private List<EncodedBatch> readRun(RowRun run) {
-        // The files of an append-only table mix all shards.
-        boolean filtersShards = !cut.getDefinition().isKeyed()
-                && source.getShards().size() < cut.listShards().size();
-        List<Integer> readColumns = filtersShards
+    private boolean isRequired(Split split) {
+        return (getShard(split) == ArchiveFile.ANY_SHARD || source.getShards().contains(getShard(split)))
+                && !(split instanceof Split.File file && file.file().day() != null && times.equals(TimeRanges.NULLS));
+    }
+
+    /** Returns rows that have {@code columns}, and then their shard. */
+    private List<EncodedBatch> readRun(RowRun run, int shard) {
+        List<Integer> readColumns = shard == ArchiveFile.ANY_SHARD
                 ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex()))
                         .toList()
                 : columns;
@@ -112,7 +118,7 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         : TimeFilter.selectRows(
                                 block, layout.readTimes(block, timePool), times, ArrayPool.createAllocating());
                 if (rows.rowCount() > 0) {
-                    batches.add(filtersShards ? selectOwnShards(rows, timePool) : rows);
+                    batches.add(selectOwnShards(rows, shard));
                 }
                 timePool.releaseArrays();
             });
@@ -120,18 +126,33 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         });
     }
 
-    private EncodedBatch selectOwnShards(EncodedBatch rows, ArrayPool pool) {
-        int[] isOwned = new int[cut.positions().values().length];
-        source.getShards().forEach(shard -> isOwned[shard] = 1);
-        LongVector buckets = (LongVector) rows.decodeColumn(columns.size(), pool);
-        int[] selected = new int[rows.rowCount()];
-        int count = 0;
-        for (int row = 0; row < selected.length; row++) {
-            selected[count] = row;
-            count += isOwned[
-                    buckets.isNull(row) ? 0 : BucketRouter.getShard((int) buckets.values()[row], isOwned.length)];
-        }
-        return rows.selectRows(selected, count);
+    private EncodedBatch selectOwnShards(EncodedBatch rows, int shard) {
+        boolean isMixed = shard == ArchiveFile.ANY_SHARD;
+        EncodedColumn shards = isMixed
+                ? deriveShards(rows.columns().getLast(), cut.positions().values().length)
+                : (_, count, pool) -> {
+                    long[] values = pool.takeLongs(count);
+                    Arrays.fill(values, 0, count, shard);
+                    return new LongVector(values, null, count);
+                };
+        EncodedBatch result =
+                rows.withColumns(Stream.concat(rows.columns().stream().limit(columns.size()), Stream.of(shards))
+                        .toList());
+        return isMixed && !source.getExcludedShards().isEmpty()
+                ? SegmentRead.selectShards(result, shards, source.getExcludedShards(), ArrayPool.createAllocating())
+                : result;
+    }
+
+    /** An imported row has no bucket, and belongs to shard 0. */
+    private static EncodedColumn deriveShards(EncodedColumn bucketColumn, int shardCount) {
+        return (rows, count, pool) -> {
+            LongVector buckets = (LongVector) bucketColumn.decodeRows(rows, count, pool);
+            long[] shards = pool.takeLongs(count);
+            for (int row = 0; row < count; row++) {
+                shards[row] = buckets.isNull(row) ? 0 : BucketRouter.getShard((int) buckets.values()[row], shardCount);
+            }
+            return new LongVector(shards, null, count);
+        };
     }
 
     private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, List<R>> function) {

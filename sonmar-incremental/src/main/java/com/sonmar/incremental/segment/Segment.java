@@ -10,6 +10,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  * @param isRemoval whether the rows count negatively: they are versions that later changes superseded
  * @param weight as in {@link SegmentWriter#computeWeight}
  * @param maxTime inclusive
+ * @param shards those of the rows, if the layout has {@link SegmentLayout#SHARD}; nobody changes the set
  * @param blockOffsets in {@code data}, by column and then by block
  */
 public record Segment(
@@ -28,6 +30,7 @@ public record Segment(
         long weight,
         long minTime,
         long maxTime,
+        BitSet shards,
         ByteBuffer data,
         int[] blockOffsets,
         List<LongSummary> summaries,
@@ -48,9 +51,14 @@ public record Segment(
 
     /** Returns all rows of {@code segments}. */
     public static SignedRows listRows(List<Segment> segments, List<Integer> columns) {
+        return listRows(segments, columns, new BitSet());
+    }
+
+    static SignedRows listRows(List<Segment> segments, List<Integer> columns, BitSet excludedShards) {
         return SegmentRead.listRows(
                 segments.stream()
-                        .map(segment -> new SegmentRead(segment, segment.isRemoval, TimeRanges.ALL, null))
+                        .map(segment -> new SegmentRead(segment, segment.isRemoval, TimeRanges.ALL, null)
+                                .excludeShards(excludedShards))
                         .toList(),
                 columns);
     }
@@ -76,6 +84,20 @@ public record Segment(
                 blockOffsets[index * Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT) + block],
                 getBlockRowCount(block),
                 summaries.get(index));
+    }
+
+    /** Returns the size of the data of the columns other than {@code columns}. */
+    long countBytesOutside(List<Integer> columns) {
+        int blockCount = Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT);
+        long byteCount = 0;
+        for (int index = 0; index < layout.columns().size(); index++) {
+            if (!columns.contains(layout.columns().get(index))) {
+                int end = (index + 1) * blockCount;
+                byteCount += (end < blockOffsets.length ? blockOffsets[end] : data.capacity())
+                        - blockOffsets[index * blockCount];
+            }
+        }
+        return byteCount;
     }
 
     private long getSizeInBytes() {

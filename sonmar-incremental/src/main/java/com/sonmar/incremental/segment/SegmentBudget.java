@@ -18,11 +18,17 @@ final class SegmentBudget {
     private final long limitBytes;
     private final long diskLimitBytes;
     private final ToLongFunction<Medium> activeBytes;
+    private final ToLongFunction<Medium> residentBytes;
     private final Semaphore largeLoads = new Semaphore(MAX_LOAD_COUNT, true);
     private final Semaphore smallLoads = new Semaphore(MAX_LOAD_COUNT, true);
 
-    /** {@code activeBytes} are those that are loading or were used recently. */
-    SegmentBudget(long limitBytes, long diskLimitBytes, ToLongFunction<Medium> activeBytes) {
+    /** {@code activeBytes} are those that are loading or were used recently, and {@code residentBytes} include all others. */
+    SegmentBudget(
+            long limitBytes,
+            long diskLimitBytes,
+            ToLongFunction<Medium> activeBytes,
+            ToLongFunction<Medium> residentBytes) {
+        this.residentBytes = residentBytes;
         this.diskLimitBytes = diskLimitBytes;
         this.limitBytes = limitBytes;
         this.activeBytes = activeBytes;
@@ -41,6 +47,11 @@ final class SegmentBudget {
             tableCount--;
         }
         return Math.min(remainingBytes, (long) (MAX_TABLE_CHANGES_FRACTION * limitBytes));
+    }
+
+    /** Returns whether {@code totalBytes} fit without displacing any rows. */
+    boolean hasFreeSpace(Medium medium, long totalBytes) {
+        return totalBytes + residentBytes.applyAsLong(medium) <= getLimitBytes(medium);
     }
 
     /** Recent rows may displace any others, and history only those that are idle. */

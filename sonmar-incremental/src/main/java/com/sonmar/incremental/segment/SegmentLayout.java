@@ -6,6 +6,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The columns of a segment.
@@ -25,6 +26,9 @@ public record SegmentLayout(
     static final int SHARD = NONE + 1;
     static final int POSITION = NONE + 2;
 
+    /** A column that ALTER TABLE has dropped or widened since the segment was written. */
+    static final int DROPPED = NONE + 3;
+
     public SegmentLayout {
         int index = columns.indexOf(clusterColumn);
         clusterColumn = index >= 0 && ClusterKeys.isSupported(types.get(index)) ? clusterColumn : NONE;
@@ -40,6 +44,11 @@ public record SegmentLayout(
                 Objects.requireNonNullElse(table.timeColumn(), NONE),
                 clusterColumn,
                 secondaryColumns.stream().filter(columns::contains).toList());
+    }
+
+    /** Returns {@code columns} as the rows of a partition have them. */
+    static List<Integer> appendShardColumn(List<Integer> columns) {
+        return Stream.concat(columns.stream(), Stream.of(SHARD)).toList();
     }
 
     /** Returns the time of each of {@code rows}, which have this layout, in an array that may be longer. */

@@ -4,9 +4,11 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +17,41 @@ import org.jspecify.annotations.Nullable;
  * The rows of a segment that are within {@code times} and, unless it is null, {@code window}.
  *
  * @param isRemoval whether they count negatively; a backward step inverts the segment's own sign
+ * @param excludedShards unless it is null, those whose rows are left out
  */
 record SegmentRead(
         Segment segment,
         boolean isRemoval,
         TimeRanges times,
-        @Nullable LogWindow window) {
+        @Nullable LogWindow window,
+        @Nullable BitSet excludedShards) {
+    SegmentRead(Segment segment, boolean isRemoval, TimeRanges times, @Nullable LogWindow window) {
+        this(segment, isRemoval, times, window, null);
+    }
+
+    SegmentRead excludeShards(BitSet shards) {
+        return segment.shards().intersects(shards) ? new SegmentRead(segment, isRemoval, times, window, shards) : this;
+    }
+
     static SignedRows listRows(List<SegmentRead> reads, List<Integer> columns) {
         SignedRows rows = SignedRows.createEmpty();
         ArrayPool pool = ArrayPool.createAllocating();
         reads.forEach(read -> read.scanRows(
                 columns, new int[] {0, read.segment.rowCount()}, pool, rows.getRows(read.isRemoval)::add));
         return rows;
+    }
+
+    /** Returns those of {@code rows} whose value in {@code shardColumn} is not among {@code excludedShards}. */
+    static EncodedBatch selectShards(
+            EncodedBatch rows, EncodedColumn shardColumn, BitSet excludedShards, ArrayPool pool) {
+        long[] shards = ((LongVector) shardColumn.decodeRows(rows.rows(), rows.rowCount(), pool)).values();
+        int[] selected = pool.takeInts(rows.rowCount());
+        int count = 0;
+        for (int row = 0; row < rows.rowCount(); row++) {
+            selected[count] = row;
+            count += excludedShards.get((int) shards[row]) ? 0 : 1;
+        }
+        return rows.selectRows(selected, count);
     }
 
     /** Passes one batch for each block to {@code consumer}. {@code rowRanges} has the start and the end of each range to read. */
@@ -79,6 +104,9 @@ record SegmentRead(
                     TimeFilter.readTimes(segment.getBlock(segment.layout().timeColumn(), block), rows, pool),
                     filter,
                     pool);
+        }
+        if (excludedShards != null && rows.rowCount() > 0) {
+            rows = selectShards(rows, segment.getBlock(SegmentLayout.SHARD, block), excludedShards, pool);
         }
         return window == null || rows.rowCount() == 0
                 ? rows

@@ -3,13 +3,18 @@ package com.sonmar.incremental.segment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.ResidentRows;
+import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A table's rows in some shards, clustered for views: recent changes by log position, and the times that views read as
@@ -26,21 +31,26 @@ final class SegmentStore implements AutoCloseable {
 
     SegmentStore(StoreSource source, SegmentBudget budget) {
         this.source = source;
-        changes = new ChangeLog(source);
+        changes = new ChangeLog(source, this::listRequiredTimes);
         loader = new PartitionLoader(source, partitions, () -> source.getCut().withPositions(changes.getEnd()), budget);
     }
 
     /**
-     * Takes over the rows that an import or a removal has not touched. Call it before any other method, and after the changes of
+     * Takes over the rows and columns that an import, a removal or an ALTER TABLE has not touched. Call it before any other method, and after the changes of
      * {@code predecessor} have reached this store's cut.
      */
     void inheritRows(SegmentStore predecessor) {
         TimeRanges changedTimes = predecessor.source.getCut().findChangedTimes(source.getCut());
+        ColumnTranslation translation = new ColumnTranslation(predecessor.source.getTable(), source.getTable());
         partitions.putPartitions(predecessor.partitions.getPartitions().stream()
                 .filter(partition -> !changedTimes.overlaps(partition.start(), partition.end() - 1))
+                .map(partition -> partition
+                        .withRows(partition.positions(), translation.translateSegments(partition.segments()))
+                        .withColumns(translation.retainColumns(partition.columns())))
                 .toList());
         // A change of a key removes its archived version, which depends on the content.
-        changes.inheritSets(predecessor.changes, source.getTable().isKeyed() ? changedTimes : TimeRanges.NONE);
+        changes.inheritSets(
+                predecessor.changes, translation, source.getTable().isKeyed() ? changedTimes : TimeRanges.NONE);
         source.inheritDemand(predecessor.source);
         lastUseNanos = predecessor.lastUseNanos;
     }
@@ -81,10 +91,47 @@ final class SegmentStore implements AutoCloseable {
         changes.trimSets(maxBytes, required.stream().reduce(changes.getEnd(), Positions::min));
     }
 
-    /** Makes the store hold the columns of {@code fragment}, and counts its filters. */
-    void recordUse(Fragment fragment) {
+    /** See {@link StoreSource#recordFragment}. */
+    boolean recordUse(Fragment fragment, List<Integer> columns, long startTime, boolean isRepeated) {
         lastUseNanos = System.nanoTime();
-        source.recordFragment(fragment);
+        return source.recordFragment(fragment, columns, startTime, isRepeated);
+    }
+
+    /** Describes the partitions in memory that are recent, or were used within {@code activePeriod}. */
+    ResidentRows describeRows(Duration activePeriod) {
+        ColumnDemand demand = source.getDemand();
+        TimeRanges history =
+                TimeColumn.getHistory(source.getTable(), TimeColumn.toMicros(source.getTable(), demand.getNow()));
+        List<Partition> resident = partitions.getPartitions().stream()
+                .filter(partition -> partition.medium() == Medium.MEMORY)
+                .toList();
+        TimeRanges activeTimes = Partition.uniteTimes(resident.stream()
+                .filter(partition ->
+                        System.nanoTime() - partition.lastUseNanos().get() < activePeriod.toNanos())
+                .toList());
+        return new ResidentRows(
+                source.getCut().withPositions(changes.getEnd()),
+                Partition.uniteTimes(resident)
+                        .subtract(history)
+                        .unite(activeTimes)
+                        .intersect(demand.getTimes()),
+                demand.getAges(),
+                demand.getNow(),
+                source.getFilters().exportBitmaps());
+    }
+
+    /** Returns once this store has those of another worker's {@code rows} that fit the budget, and the changes up to {@code committed}. */
+    void loadRows(ResidentRows rows, Supplier<Positions> committed) {
+        lastUseNanos = System.nanoTime();
+        source.recordResidentRows(rows);
+        long nowMicros = TimeColumn.toMicros(source.getTable(), rows.now());
+        TimeRanges history = TimeColumn.getHistory(source.getTable(), nowMicros);
+        for (TimeRanges times :
+                List.of(rows.times().subtract(history), rows.times().intersect(history))) {
+            loader.startLoads(new RequiredRows(times, List.of(), nowMicros, Medium.MEMORY, true));
+        }
+        loader.awaitLoads(rows.times());
+        changes.readUpTo(committed.get());
     }
 
     /** Adds the reads of {@code required} at {@code positions}. Returns why it cannot, or nothing. */
@@ -111,12 +158,20 @@ final class SegmentStore implements AutoCloseable {
             }
             loader.awaitLoads(missing);
         }
-        return Optional.of(CacheOutcome.TOO_MANY_ROWS);
+        return Optional.of(required.isRepeated() ? CacheOutcome.TOO_MANY_ROWS : CacheOutcome.FIRST_EXECUTION);
     }
 
     @Override
     public void close() {
         loader.close();
+    }
+
+    /** Returns the times whose changes a view or a partition takes in. */
+    private TimeRanges listRequiredTimes() {
+        return source.getDemand()
+                .getTimes()
+                .unite(loader.listLoadTimes())
+                .unite(Partition.uniteTimes(partitions.getPartitions()));
     }
 
     private boolean planPartitions(

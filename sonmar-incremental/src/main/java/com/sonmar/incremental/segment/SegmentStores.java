@@ -1,7 +1,5 @@
 package com.sonmar.incremental.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableMultiset;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -13,8 +11,9 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
-import com.sonmar.incremental.request.TableKey;
+import com.sonmar.incremental.request.TableIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,15 +29,15 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The segment stores of one worker: it creates them on demand, maintains them, and keeps them within one budget. The stores
- * of one table key have disjoint shards, so a request may read several. Thread-safe.
+ * of one table content have disjoint shards, so a request may read several, and only some shards of each. Thread-safe.
  */
 public final class SegmentStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStores.class);
@@ -49,6 +48,7 @@ public final class SegmentStores implements AutoCloseable {
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(200);
     private static final Duration FOLD_INTERVAL = Duration.ofSeconds(2);
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(30);
+    private static final Duration DESCRIBED_PERIOD = Duration.ofMinutes(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
@@ -66,7 +66,16 @@ public final class SegmentStores implements AutoCloseable {
     private volatile Set<Integer> ownedShards = Set.of();
     private long ownershipChangeNanos = System.nanoTime() - OWNERSHIP_PROPAGATION_DELAY.toNanos();
 
-    private record Key(TableKey table, List<Integer> shards) {}
+    private record Content(TableIdentity table, long contentId) {}
+
+    private record Key(Content content, List<Integer> shards) {
+        static Key create(TableCut cut, List<Integer> shards) {
+            return new Key(
+                    new Content(
+                            TableIdentity.of(cut.getDefinition()), cut.content().id()),
+                    shards);
+        }
+    }
 
     public SegmentStores(StoreContext context, Supplier<Positions> committedPositions) {
         this.context = context;
@@ -74,7 +83,8 @@ public final class SegmentStores implements AutoCloseable {
         budget = new SegmentBudget(
                 (long) (MEMORY_FRACTION * context.memory().getBudgetBytes()),
                 context.maxDiskBytes(),
-                this::countActiveBytes);
+                medium -> countBytes(medium, ACTIVE_PERIOD),
+                medium -> countBytes(medium, IDLE_TIMEOUT));
     }
 
     /**
@@ -82,18 +92,14 @@ public final class SegmentStores implements AutoCloseable {
      * {@link CacheOutcome#COLD} although the request waits for rows.
      */
     public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory) {
-        Key key = new Key(request.cut().createKey(), request.shards());
+        Key key = Key.create(request.cut(), request.shards());
         List<SegmentStore> found = findStores(key);
-        if (found.isEmpty()) {
-            if (!(context.snapshots().findNewest(request.cut()).orElse(null) instanceof TableCut cut)) {
+        if (found.isEmpty()
+                || !found.stream().allMatch(store -> DeltaEvaluator.hasColumns(store, request.fragment()))) {
+            if (!(findNewestCut(request.cut()).orElse(null) instanceof TableCut cut)) {
                 return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
-            stores.values().stream()
-                    .filter(store -> store.getSource().getCut().isPredecessorOf(cut))
-                    .sorted(Comparator.comparingLong(
-                            store -> -store.getSource().getCut().catalogVersion()))
-                    .forEachOrdered(predecessor -> createSuccessor(predecessor, cut));
-            found = getOrCreateStores(cut, key);
+            found = openStores(cut, key);
         }
         return found.isEmpty()
                 ? CacheResult.of(CacheOutcome.COLD)
@@ -101,15 +107,45 @@ public final class SegmentStores implements AutoCloseable {
                         TaskGroup.mapConcurrently(found, found.size(), store -> evaluateDelta(store, request, memory)));
     }
 
+    /** Describes the rows in use of each store of owned shards. */
+    public List<ResidentRows> describeRows() {
+        return stores.values().stream()
+                .filter(this::isOwned)
+                .map(store -> store.describeRows(DESCRIBED_PERIOD))
+                .toList();
+    }
+
+    /** Returns once this worker has {@code rows} in the owned {@code shards}, as far as they fit. Throws the failure of any load. */
+    public void loadRows(ResidentRows rows, Set<Integer> shards) {
+        List<Integer> tableShards =
+                rows.cut().listShards().stream().filter(shards::contains).toList();
+        if (!tableShards.isEmpty()
+                && context.snapshots().findNewestContent(rows.cut()).orElse(null) instanceof TableCut cut) {
+            TaskGroup.mapConcurrently(openStores(cut, Key.create(cut, tableShards)), tableShards.size(), store -> {
+                store.loadRows(rows, committedPositions);
+                return store;
+            });
+        }
+    }
+
     /**
-     * Closes the stores that have other shards than {@code shards}, which cancels their loads. A worker without shards
+     * Drops the rows of other shards than {@code shards}, and cancels the loads of the stores that had any. A worker without shards
      * keeps its stores, since it has probably only lost its registration for a moment.
      */
     public synchronized void setOwnedShards(Set<Integer> shards) {
         if (!shards.isEmpty() && !shards.equals(ownedShards)) {
             ownedShards = shards;
             ownershipChangeNanos = System.nanoTime();
-            stores.values().stream().filter(store -> !isOwned(store)).forEach(this::closeStore);
+            for (SegmentStore store :
+                    stores.values().stream().filter(store -> !isOwned(store)).toList()) {
+                List<Integer> retained = store.getSource().getShards().stream()
+                        .filter(shards::contains)
+                        .toList();
+                if (!retained.isEmpty()) {
+                    startSuccessor(store, store.getSource().getCut(), retained);
+                }
+                closeStore(store);
+            }
         }
     }
 
@@ -184,63 +220,90 @@ public final class SegmentStores implements AutoCloseable {
         }
     }
 
-    /** Returns stores that have each shard of {@code key} exactly once and no other shard, or none. */
+    /** Returns the newest known cut of the table if it has the content of {@code cut}. Its columns may differ. */
+    private Optional<TableCut> findNewestCut(TableCut cut) {
+        return context.snapshots()
+                .findNewestContent(cut)
+                .filter(newest -> newest.content().id() == cut.content().id());
+    }
+
+    /** Like {@link #getOrCreateStores}, but first moves the rows of the table's earlier definitions and contents to {@code cut}. */
+    private List<SegmentStore> openStores(TableCut cut, Key key) {
+        stores.values().stream()
+                .filter(store -> isOutdated(store, cut))
+                .sorted(Comparator.comparingLong(
+                        store -> -store.getSource().getCut().catalogVersion()))
+                .forEachOrdered(predecessor -> createSuccessor(predecessor, cut));
+        return getOrCreateStores(cut, key);
+    }
+
+    private static boolean isOutdated(SegmentStore store, TableCut cut) {
+        TableCut storeCut = store.getSource().getCut();
+        return storeCut.precedesCut(cut) && !storeCut.createKey().equals(cut.createKey());
+    }
+
+    /** Returns stores that have each shard of {@code key} exactly once, or none. */
     private List<SegmentStore> findStores(Key key) {
         if (stores.get(key) instanceof SegmentStore store) {
             return List.of(store);
         }
         List<SegmentStore> overlapping = listOverlappingStores(key);
-        return ImmutableMultiset.copyOf(listShards(overlapping)).equals(ImmutableMultiset.copyOf(key.shards))
+        return ImmutableMultiset.copyOf(listShards(overlapping).stream()
+                                .filter(key.shards::contains)
+                                .toList())
+                        .equals(ImmutableMultiset.copyOf(key.shards))
                 ? overlapping
                 : List.of();
     }
 
-    /**
-     * Like {@link #findStores}, but replaces the stores that also have other shards, and adds one for the missing shards.
-     * Returns none if {@code key} contradicts this worker's owned shards.
-     */
+    /** Like {@link #findStores}, but adds a store for the missing shards. Returns none if {@code key} contradicts a recent change of the owners. */
     private synchronized List<SegmentStore> getOrCreateStores(TableCut cut, Key key) {
-        Map<Boolean, List<SegmentStore>> storesByUsability = listOverlappingStores(key).stream()
-                .collect(Collectors.partitioningBy(
-                        store -> key.shards.containsAll(store.getSource().getShards())));
-        List<SegmentStore> usable = new ArrayList<>(requireNonNull(storesByUsability.get(true)));
-        List<SegmentStore> conflicting = requireNonNull(storesByUsability.get(false));
+        List<SegmentStore> usable = new ArrayList<>(listOverlappingStores(key));
         List<Integer> missingShards = new ArrayList<>(key.shards);
         missingShards.removeAll(listShards(usable));
         if (missingShards.isEmpty()) {
             return usable;
         }
-        if (conflicting.stream().anyMatch(this::isOwned)
-                || (!ownedShards.containsAll(missingShards)
-                        && System.nanoTime() - ownershipChangeNanos < OWNERSHIP_PROPAGATION_DELAY.toNanos())) {
+        if (!ownedShards.containsAll(missingShards)
+                && System.nanoTime() - ownershipChangeNanos < OWNERSHIP_PROPAGATION_DELAY.toNanos()) {
             return List.of();
         }
-        conflicting.forEach(this::closeStore);
         SegmentStore created = new SegmentStore(new StoreSource(context, cut, List.copyOf(missingShards)), budget);
         startStore(created);
         usable.add(created);
         return usable;
     }
 
-    /** Creates a store at {@code cut} with the shards and the valid rows of {@code predecessor}, unless another has one of those shards. */
+    /**
+     * Creates a store at {@code cut} with the shards and the valid rows of {@code predecessor}, unless another has one of those shards.
+     * If only the table's columns have changed, it replaces {@code predecessor}.
+     */
     private void createSuccessor(SegmentStore predecessor, TableCut cut) {
-        Key key = new Key(cut.createKey(), predecessor.getSource().getShards());
-        if (!listOverlappingStores(key).isEmpty()) {
+        Key key = Key.create(cut, predecessor.getSource().getShards());
+        BooleanSupplier isUncontested =
+                () -> listOverlappingStores(key).stream().allMatch(store -> store == predecessor);
+        if (!isUncontested.getAsBoolean()) {
             return;
         }
         predecessor.getChanges().readUpTo(cut.positions());
         synchronized (this) {
-            if (!predecessor.isClosed() && listOverlappingStores(key).isEmpty()) {
-                SegmentStore successor = new SegmentStore(new StoreSource(context, cut, key.shards), budget);
-                successor.inheritRows(predecessor);
-                startStore(successor);
+            if (!predecessor.isClosed() && isUncontested.getAsBoolean()) {
+                startSuccessor(predecessor, cut, key.shards);
+                if (!stores.containsValue(predecessor)) {
+                    predecessor.close();
+                }
             }
         }
     }
 
+    private void startSuccessor(SegmentStore predecessor, TableCut cut, List<Integer> shards) {
+        SegmentStore successor = new SegmentStore(new StoreSource(context, cut, shards), budget);
+        successor.inheritRows(predecessor);
+        startStore(successor);
+    }
+
     private void startStore(SegmentStore store) {
-        Key key = new Key(
-                store.getSource().getCut().createKey(), store.getSource().getShards());
+        Key key = Key.create(store.getSource().getCut(), store.getSource().getShards());
         stores.put(key, store);
         threads.execute(() -> maintainStore(key, store));
     }
@@ -256,7 +319,7 @@ public final class SegmentStores implements AutoCloseable {
 
     private List<SegmentStore> listOverlappingStores(Key key) {
         return stores.entrySet().stream()
-                .filter(entry -> entry.getKey().table.equals(key.table)
+                .filter(entry -> entry.getKey().content.equals(key.content)
                         && !Collections.disjoint(entry.getKey().shards, key.shards))
                 .map(Map.Entry::getValue)
                 .toList();
@@ -274,6 +337,7 @@ public final class SegmentStores implements AutoCloseable {
         try (store;
                 TaskGroup loops = new TaskGroup(Integer.MAX_VALUE)) {
             loops.submit(() -> repeatStep(MERGE_INTERVAL, store.getChanges()::mergeSets));
+            loops.submit(() -> repeatStep(IDLE_TIMEOUT, store.getSource().getDemand()::startPeriod));
             loops.submit(() -> repeatStep(STATISTICS_PERIOD, store.getSource().getFilters()::startPeriod));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
                 store.trimChanges(computeChangeLimitBytes(key));
@@ -283,10 +347,18 @@ public final class SegmentStores implements AutoCloseable {
                 Optional<TableCut> newest = context.snapshots()
                         .findNewestContent(store.getSource().getCut())
                         .filter(_ -> !store.isClosed() && !isIdle(store));
-                if (newest.isPresent() && newest.get().createKey().equals(key.table)) {
+                if (newest.isPresent() && !isOutdated(store, newest.get())) {
                     maintenance.offerSnapshot(newest.get());
                 } else {
-                    newest.ifPresent(cut -> createSuccessor(store, cut));
+                    newest.ifPresent(cut -> {
+                        // Each definition has its own tails. The store serves until the new ones have caught up.
+                        context.changes()
+                                .preloadTails(
+                                        cut.entry(),
+                                        key.shards,
+                                        store.getChanges().getEnd().toList());
+                        createSuccessor(store, cut);
+                    });
                     loops.close();
                 }
             }));
@@ -311,14 +383,14 @@ public final class SegmentStores implements AutoCloseable {
     /** A table's limit is divided among its stores by their shards. */
     private long computeChangeLimitBytes(Key key) {
         Map<Long, Long> changeBytesByTable = new HashMap<>();
-        long tableId = key.table.tableId();
+        long tableId = key.content.table.tableId();
         int shardCount = 0;
         for (Map.Entry<Key, SegmentStore> entry : stores.entrySet()) {
             changeBytesByTable.merge(
-                    entry.getKey().table.tableId(),
+                    entry.getKey().content.table.tableId(),
                     entry.getValue().getChanges().getSizeInBytes(),
                     Long::sum);
-            shardCount += entry.getKey().table.equals(key.table)
+            shardCount += entry.getKey().content.equals(key.content)
                     ? entry.getKey().shards.size()
                     : 0;
         }
@@ -349,14 +421,15 @@ public final class SegmentStores implements AutoCloseable {
         }
     }
 
-    private long countActiveBytes(Medium medium) {
+    /** Returns the size of the changes, of the running loads, and of the partitions that were used within {@code period}. */
+    private long countBytes(Medium medium, Duration period) {
         long nowNanos = System.nanoTime();
         return countChangeBytes(medium)
                 + stores.values().stream()
                         .mapToLong(store -> store.getLoader().getPendingBytes(medium))
                         .sum()
                 + listPartitions(medium)
-                        .filter(partition -> nowNanos - partition.lastUseNanos().get() < ACTIVE_PERIOD.toNanos())
+                        .filter(partition -> nowNanos - partition.lastUseNanos().get() < period.toNanos())
                         .mapToLong(Partition::getSizeInBytes)
                         .sum();
     }

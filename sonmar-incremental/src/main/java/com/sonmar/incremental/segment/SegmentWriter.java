@@ -6,6 +6,7 @@ import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
@@ -16,6 +17,7 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -90,10 +92,27 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                 weightedBatches.stream().mapToLong(WeightedBatch::weight).sum(),
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
+                listShards(batches),
                 storeBytes(sink),
                 blockOffsets.build().toArray(),
                 summaries,
                 clustered == null ? List.of() : clustered.getDirectories());
+    }
+
+    private BitSet listShards(List<EncodedBatch> batches) {
+        BitSet shards = new BitSet();
+        int column = layout.columns().indexOf(SegmentLayout.SHARD);
+        ArrayPool pool = ArrayPool.createRecycling();
+        for (int index = 0; column >= 0 && index < batches.size(); index++) {
+            long[] values = ((LongVector) batches.get(index).decodeColumn(column, pool)).values();
+            for (int row = 0; row < batches.get(index).rowCount(); row++) {
+                if (!shards.get((int) values[row])) {
+                    shards.set((int) values[row]);
+                }
+            }
+            pool.releaseArrays();
+        }
+        return shards;
     }
 
     /** Returns the {@link ExcessBytes} of {@code batch}. Its first row shows if a column has only short dictionary entries. */

@@ -1,8 +1,10 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one segment store compact and current, so that a request reads few segments. */
 final class StoreMaintenance {
-    private static final int MAX_RECLUSTERED_PARTITION_COUNT = 32;
+    private static final int MAX_REWRITTEN_PARTITION_COUNT = 32;
+
+    /** A partition is rewritten once the columns that its times no longer need take this part of it. */
+    private static final double MAX_OBSOLETE_FRACTION = 0.15;
+
     private static final Duration PRELOAD_INTERVAL = Duration.ofMinutes(1);
 
     private final StoreSource source;
@@ -69,7 +75,7 @@ final class StoreMaintenance {
         }
         pendingSnapshot = newest;
         if (!candidate.entry().equals(source.getCut().entry())
-                || !preloadedColumns.equals(source.getColumns())
+                || !preloadedColumns.equals(source.getDemand().getColumns())
                 || System.nanoTime() - nextPreloadNanos >= 0) {
             adoptSnapshot(candidate);
         }
@@ -78,7 +84,7 @@ final class StoreMaintenance {
     /** Reads through the snapshot of {@code newest} from now on, once no change will wait for its files. */
     private void adoptSnapshot(TableCut newest) {
         StoreContext context = source.getContext();
-        List<Integer> columns = source.getColumns();
+        List<Integer> columns = source.getDemand().getColumns();
         if (source.getTable().isKeyed()) {
             context.changes()
                     .preloadFiles(
@@ -100,22 +106,30 @@ final class StoreMaintenance {
 
     private void foldGroup(List<Partition> group, Positions target) {
         Partition first = group.getFirst();
+        // New changes lack the columns whose demand has expired.
+        List<Integer> columns = source.getDemand().getColumns().containsAll(first.columns())
+                ? first.columns()
+                : source.getDemand().selectColumns(first.columns(), TimeRanges.MAX_TIME);
         List<SegmentRead> reads = new ArrayList<>();
         if (!changes.planReads(
-                new ChangeWindow(Partition.uniteTimes(group), first.positions()), target, first.columns(), reads)) {
+                new ChangeWindow(Partition.uniteTimes(group), first.positions()), target, columns, reads)) {
             partitions.removePartitions(partition -> partition.positions().equals(first.positions()));
             return;
         }
+        reads.replaceAll(read -> read.excludeShards(source.getExcludedShards()));
         SignedRows rows = reads.isEmpty()
                 ? SignedRows.createEmpty()
-                : source.getContext().scheduler().runInBackground(() -> SegmentRead.listRows(reads, first.columns()));
-        List<List<Partition>> results = createWriter(first).addRows(group, rows, target);
+                : source.getContext()
+                        .scheduler()
+                        .runInBackground(() -> SegmentRead.listRows(reads, SegmentLayout.appendShardColumn(columns)));
+        List<List<Partition>> results = source.createPartitionWriter(columns)
+                .addRows(Transforms.mapList(group, partition -> partition.withColumns(columns)), rows, target);
         partitions.replacePartitions(IntStream.range(0, group.size())
                 .mapToObj(index -> new PartitionMap.Replacement(List.of(group.get(index)), results.get(index)))
                 .toList());
     }
 
-    /** Joins small neighbors, and sorts some partitions again if the cluster column has changed. */
+    /** Joins small neighbors, and writes some partitions again whose cluster column, shards or columns have changed. */
     private void rewritePartitions() {
         List<List<Partition>> runs = new ArrayList<>();
         long runWeight = 0;
@@ -133,10 +147,12 @@ final class StoreMaintenance {
         List<Supplier<PartitionMap.Replacement>> rewrites = Stream.concat(
                         runs.stream().filter(run -> run.size() > 1),
                         runs.reversed().stream()
-                                .filter(run -> run.size() == 1 && needsReclustering(run.getFirst(), clusterColumn))
-                                .limit(MAX_RECLUSTERED_PARTITION_COUNT))
-                .<Supplier<PartitionMap.Replacement>>map(run -> () -> new PartitionMap.Replacement(
-                        run, List.of(createWriter(run.getFirst()).rewritePartitions(run))))
+                                .filter(run -> run.size() == 1
+                                        && (needsReclustering(run.getFirst(), clusterColumn)
+                                                || hasObsoleteData(run.getFirst())))
+                                .limit(MAX_REWRITTEN_PARTITION_COUNT))
+                .<Supplier<PartitionMap.Replacement>>map(
+                        run -> () -> new PartitionMap.Replacement(run, List.of(rewriteRun(run))))
                 .toList();
         if (!rewrites.isEmpty()) {
             partitions.replacePartitions(source.getContext().scheduler().runInBackground(rewrites));
@@ -155,8 +171,24 @@ final class StoreMaintenance {
                         .anyMatch(segment -> segment.layout().clusterColumn() != clusterColumn);
     }
 
-    private PartitionWriter createWriter(Partition partition) {
-        return new PartitionWriter(
-                source.createWriter(partition.columns()), source.getContext().scheduler());
+    private boolean hasObsoleteData(Partition partition) {
+        List<Integer> retained = SegmentLayout.appendShardColumn(listRetainedColumns(partition));
+        return partition.segments().stream()
+                        .anyMatch(segment -> segment.shards().intersects(source.getExcludedShards()))
+                || partition.segments().stream()
+                                .mapToLong(segment -> segment.countBytesOutside(retained))
+                                .sum()
+                        > MAX_OBSOLETE_FRACTION * partition.getSizeInBytes();
+    }
+
+    private Partition rewriteRun(List<Partition> run) {
+        List<Integer> columns = hasObsoleteData(run.getLast())
+                ? listRetainedColumns(run.getLast())
+                : run.getLast().columns();
+        return source.createPartitionWriter(columns).rewritePartitions(run).withColumns(columns);
+    }
+
+    private List<Integer> listRetainedColumns(Partition partition) {
+        return source.getDemand().selectColumns(partition.columns(), partition.end());
     }
 }

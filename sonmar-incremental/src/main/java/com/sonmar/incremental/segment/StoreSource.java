@@ -17,12 +17,17 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.FilterStatistics;
 import com.sonmar.incremental.request.Medium;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +44,7 @@ final class StoreSource {
     private static final int MAX_SPECULATIVE_COLUMN_COUNT = 16;
     private static final int MAX_SAMPLED_EXCESS_BYTES = 4 << 10;
     private static final int MAX_SECONDARY_CANDIDATE_COUNT = 3;
+    private static final Duration COLUMN_AGE_MARGIN = Duration.ofSeconds(30);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     /** The large values that one load or one read of changes may hold on the heap. */
@@ -46,19 +52,35 @@ final class StoreSource {
 
     private final StoreContext context;
     private final List<Integer> shards;
+    private final BitSet excludedShards;
+    private final ColumnDemand demand;
     private volatile FilterStatistics filters = new FilterStatistics();
     private final SingleFlight sampling = new SingleFlight();
     private volatile boolean isSampled;
     private volatile TableCut cut;
-    private volatile List<Integer> columns = List.of();
+    private volatile boolean hasRepeatedRequests;
     private int clusterColumn = SegmentLayout.NONE;
 
     StoreSource(StoreContext context, TableCut cut, List<Integer> shards) {
         this.context = context;
         this.cut = cut;
         this.shards = shards;
-        addColumns(getTable().timeColumn() instanceof Integer timeColumn ? List.of(timeColumn) : List.of());
-        addColumns(getTable().isKeyed() ? List.of(HiddenColumn.ROW_IDENTITY.getIndex()) : List.of());
+        excludedShards = complementShards(cut, shards);
+        demand = new ColumnDemand(TimeColumn.fromDuration(getTable(), COLUMN_AGE_MARGIN));
+        demand.addPermanentColumns(
+                getTable().timeColumn() instanceof Integer timeColumn ? List.of(timeColumn) : List.of());
+        demand.addPermanentColumns(getTable().isKeyed() ? List.of(HiddenColumn.ROW_IDENTITY.getIndex()) : List.of());
+    }
+
+    /** Returns the table's shards other than {@code shards}. */
+    static BitSet complementShards(TableCut cut, List<Integer> shards) {
+        BitSet others = new BitSet();
+        others.set(
+                0,
+                BucketRouter.getUsedShardCount(
+                        cut.getDefinition(), cut.positions().values().length));
+        shards.forEach(others::clear);
+        return others;
     }
 
     StoreContext getContext() {
@@ -82,32 +104,92 @@ final class StoreSource {
         return shards;
     }
 
+    /** Returns the table's other shards, whose rows the segments of a predecessor may still have. */
+    BitSet getExcludedShards() {
+        return excludedShards;
+    }
+
+    ColumnDemand getDemand() {
+        return demand;
+    }
+
     FilterStatistics getFilters() {
         return filters;
     }
 
-    /** Returns the columns of new segments. The list only grows. */
-    List<Integer> getColumns() {
-        return columns;
+    /** Returns the columns of new changes: those in demand, and {@code requiredColumns}. */
+    List<Integer> listColumns(List<Integer> requiredColumns) {
+        return uniteColumns(demand.getColumns(), requiredColumns);
+    }
+
+    /** Returns the columns of a load of {@code times}. */
+    List<Integer> listColumns(List<Integer> requiredColumns, TimeRanges times) {
+        long endTime = times.isEmpty() ? TimeRanges.MAX_TIME : times.getEnd(times.getRangeCount() - 1);
+        return uniteColumns(demand.selectColumns(demand.getColumns(), endTime), requiredColumns);
+    }
+
+    private static List<Integer> uniteColumns(List<Integer> columns, List<Integer> added) {
+        return columns.containsAll(added)
+                ? columns
+                : Stream.concat(columns.stream(), added.stream())
+                        .distinct()
+                        .sorted()
+                        .toList();
     }
 
     /** Takes over the columns and the filters of a store of the same table. */
-    void inheritDemand(StoreSource predecessor) {
-        addColumns(predecessor.columns);
+    synchronized void inheritDemand(StoreSource predecessor) {
+        ColumnTranslation translation = new ColumnTranslation(predecessor.getTable(), getTable());
+        demand.recordAges(translation.translateKeys(predecessor.demand.getAges()), predecessor.demand.getNow());
         filters = predecessor.filters;
+        clusterColumn = translation.translateColumn(predecessor.chooseClusterColumn());
+        hasRepeatedRequests = predecessor.hasRepeatedRequests;
+        if (predecessor.isSampled
+                && predecessor.cut.content().id() == cut.content().id()) {
+            demand.addPermanentColumns(translation.retainColumns(predecessor.demand.listPermanentColumns()));
+            isSampled = true;
+        }
     }
 
-    void recordFragment(Fragment fragment) {
+    /** Takes over the columns and the filters of another worker's store. */
+    void recordResidentRows(ResidentRows rows) {
+        demand.recordAges(
+                new ColumnTranslation(rows.cut().getDefinition(), getTable()).translateKeys(rows.agesByColumn()),
+                rows.now());
+        filters.addBitmaps(rows.filterBitmaps());
+        sampleColumns();
+    }
+
+    /**
+     * Makes the store hold {@code columns}, which {@code fragment} reads from {@code startTime} on, and counts its filters. Returns false
+     * instead if a query that is not repeated would add columns or times to those of repeated ones.
+     */
+    boolean recordFragment(Fragment fragment, List<Integer> columns, long startTime, boolean isRepeated) {
         filters.recordFilters(fragment);
-        if (!columns.containsAll(fragment.columns())) {
-            if (isSampled && getTable().isKeyed() && cut.entry().archive() != null) {
-                checkObjectStore();
-            }
-            addColumns(fragment.columns());
+        if (!isRepeated && hasRepeatedRequests) {
+            return demand.includesRequest(columns, startTime);
         }
+        if (isSampled
+                && getTable().isKeyed()
+                && cut.entry().archive() != null
+                && !demand.getColumns().containsAll(columns)) {
+            checkObjectStore();
+        }
+        demand.recordRequest(
+                columns,
+                startTime,
+                TimeColumn.fromMicros(getTable(), fragment.context().nowMicros()));
+        if (isRepeated) {
+            hasRepeatedRequests = true;
+        }
+        sampleColumns();
+        return true;
+    }
+
+    private void sampleColumns() {
         while (!isSampled) {
             sampling.runOrAwait(() -> {
-                addColumns(findNarrowColumns());
+                demand.addPermanentColumns(findNarrowColumns());
                 isSampled = true;
             });
         }
@@ -122,9 +204,8 @@ final class StoreSource {
         }
     }
 
-    /** Estimates the {@link ExcessBytes} of one row of the store's columns, from the largest of {@code files}. */
-    double estimateExcessRowBytes(TableCut sampled, List<ArchiveFile> files) {
-        List<Integer> sampledColumns = columns;
+    /** Estimates the {@link ExcessBytes} of one row of {@code sampledColumns}, from the largest of {@code files}. */
+    double estimateExcessRowBytes(TableCut sampled, List<Integer> sampledColumns, List<ArchiveFile> files) {
         if (sampledColumns.stream().map(getTable()::getColumnType).noneMatch(ExcessBytes::isVariableLength)) {
             return 0;
         }
@@ -134,9 +215,14 @@ final class StoreSource {
                 .orElse(0.0);
     }
 
+    PartitionWriter createPartitionWriter(List<Integer> columns) {
+        return new PartitionWriter(
+                createWriter(SegmentLayout.appendShardColumn(columns)), context.scheduler(), excludedShards);
+    }
+
     SegmentWriter createWriter(List<Integer> writtenColumns) {
         int primary = chooseClusterColumn();
-        List<Integer> secondary = filters.listVaryingColumns().stream()
+        List<Integer> secondary = filters.listVaryingColumns(getTable()).stream()
                 .filter(column ->
                         column != primary && ClusterKeys.isSupported(getTable().getColumnType(column)))
                 .limit(MAX_SECONDARY_CANDIDATE_COUNT)
@@ -149,14 +235,14 @@ final class StoreSource {
 
     /** Returns the column whose filters differ most between views. It changes only for one that has twice as many. */
     synchronized int chooseClusterColumn() {
-        Map<Integer, Integer> counts = filters.countValues();
+        Map<Integer, Integer> counts = filters.countValues(getTable());
         int requiredCount = 2 * counts.getOrDefault(clusterColumn, 0);
         counts.entrySet().stream()
                 .filter(entry -> entry.getValue() >= Math.max(2, requiredCount)
                         && ClusterKeys.isSupported(getTable().getColumnType(entry.getKey())))
                 .max(Map.Entry.comparingByValue())
                 .ifPresent(entry -> clusterColumn = entry.getKey());
-        return clusterColumn;
+        return clusterColumn == SegmentLayout.DROPPED ? SegmentLayout.NONE : clusterColumn;
     }
 
     /**
@@ -175,10 +261,6 @@ final class StoreSource {
                     "cannot load another column of table %s: the object store did not reply within %d s",
                     getTable().name(), PROBE_TIMEOUT.toSeconds());
         }
-    }
-
-    private synchronized void addColumns(List<Integer> added) {
-        columns = Stream.concat(columns.stream(), added.stream()).distinct().toList();
     }
 
     private List<Integer> findNarrowColumns() {

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Converts between a table's scan bounds, its {@link TimeRanges} and the clock. */
 public final class TimeColumn {
     /** Rows this recent are kept as segments whatever their number. Older ones are history. */
-    private static final Duration RECENT_PERIOD = Duration.ofMinutes(11);
+    public static final Duration RECENT_PERIOD = Duration.ofMinutes(11);
 
     private TimeColumn() {}
 
@@ -75,6 +75,11 @@ public final class TimeColumn {
     /** Converts a time or a duration to the unit of the table's time column, rounding down. */
     public static long fromMicros(TableDefinition table, long micros) {
         return hasMicroseconds(table) ? micros : Math.floorDiv(micros, Interval.MICROS_PER_DAY);
+    }
+
+    /** The inverse of {@link #fromMicros}. */
+    public static long toMicros(TableDefinition table, long time) {
+        return hasMicroseconds(table) ? time : LongMath.saturatedMultiply(time, Interval.MICROS_PER_DAY);
     }
 
     public static long fromDuration(TableDefinition table, Duration duration) {

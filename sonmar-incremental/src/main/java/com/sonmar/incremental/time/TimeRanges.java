@@ -39,6 +39,11 @@ public record TimeRanges(long[] boundaries) {
         return boundaries[2 * range + 1];
     }
 
+    /** Returns the least time of the set, or {@link #MAX_TIME}. */
+    public long findMinTime() {
+        return isEmpty() ? MAX_TIME : boundaries[0];
+    }
+
     public boolean contains(long time) {
         return countBoundariesUpTo(time) % 2 == 1;
     }

@@ -49,6 +49,7 @@ final class IncrementalView {
     private final LongConsumer growthListener;
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule();
+    private final StepQueue steps = new StepQueue();
     private volatile Version version;
     private volatile boolean hasState;
     private volatile long sizeInBytes;
@@ -98,6 +99,10 @@ final class IncrementalView {
 
     CheckpointSchedule getCheckpoints() {
         return checkpoints;
+    }
+
+    StepQueue.Step addStep(Version target) {
+        return steps.addStep(this::getVersion, target);
     }
 
     boolean hasState() {
@@ -169,25 +174,6 @@ final class IncrementalView {
         return Optional.empty();
     }
 
-    /** The copy is reserved in {@code memory}. */
-    Optional<StateCopy> copyState(MemoryBudget memory) {
-        return accessState(() -> hasState ? Optional.of(new StateCopy(version, copyStates(memory))) : Optional.empty());
-    }
-
-    /** Runs {@code action}, which alone may call the methods below. */
-    <T> T accessState(Supplier<T> action) {
-        try {
-            stateLock.lockInterruptibly();
-        } catch (InterruptedException e) {
-            throw Futures.toCancellation(e);
-        }
-        try {
-            return action.get();
-        } finally {
-            stateLock.unlock();
-        }
-    }
-
     /** Returns whether {@code target} is a delayed request, after which the view would have to read the same rows again to return. */
     boolean isOvertaken(Version target) {
         TimeRanges current = version.plan.conditions().times();
@@ -202,12 +188,37 @@ final class IncrementalView {
     }
 
     /** The copy is reserved in {@code memory}. */
-    IncrementalView copyView(MemoryBudget memory) {
-        IncrementalView copy = new IncrementalView(key, version, _ -> {});
-        Batch states = copyStates(memory);
-        memory.createReservation().resize(sizeInBytes - planBytes);
-        copy.setTable(version, createTable(version.plan, List.of(states)));
-        return copy;
+    Optional<StateCopy> copyState(MemoryBudget memory) {
+        return accessState(() -> hasState ? Optional.of(new StateCopy(version, copyStates(memory))) : Optional.empty());
+    }
+
+    /** The copy is reserved in {@code memory}. */
+    Optional<IncrementalView> copyView(MemoryBudget memory) {
+        return copyState(memory).map(state -> {
+            IncrementalView copy = new IncrementalView(key, state.version, _ -> {});
+            memory.createReservation().resize(sizeInBytes - planBytes);
+            copy.setTable(state.version, createTable(state.version.plan, List.of(state.states)));
+            return copy;
+        });
+    }
+
+    /** Like {@link #accessState}, but returns nothing unless the view has the state of {@code expected}. */
+    <T> Optional<T> accessVersion(Version expected, Supplier<T> action) {
+        return accessState(() -> hasState && version == expected ? Optional.of(action.get()) : Optional.empty());
+    }
+
+    /** Runs {@code action}, which alone may call the methods below, and makes no call to another node. */
+    <T> T accessState(Supplier<T> action) {
+        try {
+            stateLock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            return action.get();
+        } finally {
+            stateLock.unlock();
+        }
     }
 
     /** A standby's state is decoded if the pool of {@code memory} has room for that. */

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.CubeDefinition;
 import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.plan.CubePlanner;
@@ -15,6 +16,7 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ final class TableDemand {
             .executor(Runnable::run)
             .expireAfterAccess(SHARING_TIMEOUT)
             .build();
+    private final Cache<ColumnSet, Burst> columnBursts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(SHARING_TIMEOUT)
+            .build();
     private final Cache<Long, FilterStatistics> filters = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(ViewRegistry.IDLE_TIMEOUT)
@@ -43,6 +49,8 @@ final class TableDemand {
             .expireAfterWrite(READ_AHEAD_INTERVAL)
             .build();
     private long periodStartNanos = System.nanoTime();
+
+    private record ColumnSet(long tableId, Set<Integer> columns) {}
 
     private record ReadAhead(long tableId, @Nullable CubeDefinition cube, TimeRanges minutes) {}
 
@@ -93,6 +101,19 @@ final class TableDemand {
                 && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
     }
 
+    /**
+     * Counts a first execution, and returns whether it is probably a panel: the table's dashboards are opening, or a burst of
+     * first executions has read the same columns.
+     */
+    boolean recordFirstExecution(ViewPlan plan) {
+        Fragment fragment = plan.getFragment();
+        Burst table = getTableBurst(plan);
+        return columnBursts
+                        .get(new ColumnSet(fragment.table().id(), Set.copyOf(fragment.columns())), _ -> new Burst())
+                        .addRequest()
+                || (table.sharing.isDone() && System.nanoTime() - table.createdNanos < OPENING_PERIOD.toNanos());
+    }
+
     /** Returns whether {@code plan} is to read its history ahead. One view does that for all that have the same cube and times. */
     boolean takeReadAheadTurn(ViewPlan plan, CacheRequest.CubePurpose purpose) {
         boolean needsCube = purpose == CacheRequest.CubePurpose.READ_AHEAD;
@@ -117,7 +138,7 @@ final class TableDemand {
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {
-        return getFilters(table).listVaryingColumns();
+        return getFilters(table).listVaryingColumns(table);
     }
 
     /** Forgets old filters. One thread calls it. */

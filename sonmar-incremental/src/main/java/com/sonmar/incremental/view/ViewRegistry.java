@@ -1,11 +1,12 @@
 package com.sonmar.incremental.view;
 
+import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.time.TimeColumn;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,7 @@ final class ViewRegistry {
     /** A bound may move this much further than the clock, as between clients, and still be the same window's. */
     private static final Duration MAX_BOUND_SKEW = Duration.ofSeconds(30);
 
-    private static final int MAX_VIEWS_PER_KEY = 32;
+    private static final int NEAREST_CANDIDATE_COUNT = 16;
 
     private final ConcurrentMap<ViewKey, List<IncrementalView>> viewsByKey = new ConcurrentHashMap<>();
 
@@ -50,9 +51,7 @@ final class ViewRegistry {
                 return views;
             }
             List<IncrementalView> retained = new ArrayList<>(views);
-            if (views.size() == MAX_VIEWS_PER_KEY) {
-                retained.remove(Collections.min(views, Comparator.comparingLong(IncrementalView::getLastUseNanos)));
-            }
+
             retained.addAll(result);
             addedBytes.addAndGet(result.getFirst().getSizeInBytes());
             return retained;
@@ -65,6 +64,11 @@ final class ViewRegistry {
     Optional<IncrementalView> findNearestView(ViewKey key, ViewPlan plan) {
         return viewsByKey.getOrDefault(key, List.of()).stream()
                 .filter(IncrementalView::hasState)
+                .collect(Comparators.least(
+                        NEAREST_CANDIDATE_COUNT,
+                        Comparator.comparingLong((IncrementalView view) ->
+                                measureBoundDistance(view.getVersion().plan(), plan))))
+                .stream()
                 .min(Comparator.comparingLong(view ->
                         WindowShift.between(view.getVersion().plan(), plan).getEdgeLength()));
     }
@@ -125,16 +129,36 @@ final class ViewRegistry {
         long bestLength = Long.MAX_VALUE;
         for (IncrementalView view : views) {
             ViewPlan previous = view.getVersion().plan();
-            WindowShift shift = WindowShift.between(previous, plan);
-            long maxShiftMicros = Math.abs(plan.getNowMicros() - previous.getNowMicros())
-                    + TimeUnit.MICROSECONDS.convert(MAX_BOUND_SKEW);
-            if (shift.getLongestEdge()
-                            <= TimeColumn.fromMicros(plan.getFragment().table(), maxShiftMicros)
-                    && shift.getEdgeLength() < bestLength) {
-                best = view;
-                bestLength = shift.getEdgeLength();
+            long maxShift = TimeColumn.fromMicros(
+                    plan.getFragment().table(),
+                    Math.abs(plan.getNowMicros() - previous.getNowMicros())
+                            + TimeUnit.MICROSECONDS.convert(MAX_BOUND_SKEW));
+            if (measureBoundDistance(previous, plan) <= maxShift) {
+                WindowShift shift = WindowShift.between(previous, plan);
+                if (shift.getLongestEdge() <= maxShift && shift.getEdgeLength() < bestLength) {
+                    best = view;
+                    bestLength = shift.getEdgeLength();
+                }
             }
         }
         return Optional.ofNullable(best);
+    }
+
+    /**
+     * Returns how far the past bounds of two windows are apart, or 0 unless each is one range. Unlike a {@link WindowShift} it
+     * allocates nothing, since only the memory budget limits the views of one key.
+     */
+    private static long measureBoundDistance(ViewPlan first, ViewPlan second) {
+        long[] firstBounds = first.conditions().times().boundaries();
+        long[] secondBounds = second.conditions().times().boundaries();
+        long now = TimeColumn.fromMicros(
+                first.getFragment().table(), Math.max(first.getNowMicros(), second.getNowMicros()));
+        long distance = 0;
+        for (int index = 0; firstBounds.length == 2 && secondBounds.length == 2 && index < 2; index++) {
+            long earlier = Math.min(now, Math.min(firstBounds[index], secondBounds[index]));
+            long later = Math.min(now, Math.max(firstBounds[index], secondBounds[index]));
+            distance = Math.max(distance, LongMath.saturatedSubtract(later, earlier));
+        }
+        return distance;
     }
 }

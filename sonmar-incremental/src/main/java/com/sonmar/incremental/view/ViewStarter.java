@@ -7,6 +7,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
@@ -20,15 +21,15 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
             Math.min(2_000_000, Runtime.getRuntime().maxMemory() >> 11);
 
     /** The result has no batches. */
-    CacheResult startView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+    CacheResult startView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            return startFromNearestView(view, target, waitsForRows)
+            return startFromNearestView(view, target, policy)
                     .or(() -> startFromCube(view, target, memory))
                     .orElseGet(() -> installState(
                             view,
                             target,
                             List.of(),
-                            stepper.requestDelta(target, List.of(), null, waitsForRows, memory),
+                            stepper.requestDelta(target, List.of(), null, policy, memory),
                             CacheOutcome.FROM_SEGMENTS));
         }
     }
@@ -45,7 +46,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     }
 
     private Optional<CacheResult> startFromNearestView(
-            IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+            IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
             return registry.findNearestView(view.getKey(), target.plan())
                     .filter(nearest -> {
@@ -59,7 +60,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             view,
                             target,
                             List.of(copy.states()),
-                            stepper.computeDelta(copy.version(), target, waitsForRows, memory),
+                            stepper.computeDelta(copy.version(), target, policy, memory),
                             CacheOutcome.FROM_SEGMENTS))
                     .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
         }
@@ -93,7 +94,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                         ? CacheRequest.CubePurpose.LOAD_AHEAD
                         : CacheRequest.CubePurpose.READ_AHEAD);
         // Another serving group would have to read the history again, so this one waits for its missing rows.
-        CacheResult remainder = stepper.requestDelta(target, cube.summary().windows(), null, true, memory);
+        CacheResult remainder =
+                stepper.requestDelta(target, cube.summary().windows(), null, LoadPolicy.WAITING, memory);
         return Optional.of(installState(
                 view, target, List.of(), CacheResult.addDeltas(List.of(cube, remainder)), cube.getOutcome()));
     }

@@ -2,7 +2,6 @@ package com.sonmar.incremental.view;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.aggregate.RetractableTable;
-import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.memory.PoolExhaustedException;
@@ -12,11 +11,13 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,86 +32,130 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
     private static final int MAX_TRANSIENT_SIZE_FACTOR = 3;
 
     /**
-     * Returns the fragment's output from the locked {@code view}, or nothing if a state has forgotten too much. That happens
-     * to an extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
+     * Steps {@code view} to {@code target}, and returns its output there. A step that fails or is canceled leaves the state unchanged.
+     * A state that no step can reach {@code target} from is discarded, unless it is the newer one.
      */
-    Optional<Batch> computeOutput(
-            IncrementalView view,
-            FragmentOutput.@Nullable GroupLimit limit,
-            boolean waitsForRows,
-            MemoryBudget memory) {
-        IncrementalView.Version version = view.getVersion();
-        MemoryBudget.Reservation reservation = memory.createReservation();
-        Optional<Batch> output = view.getTable(memory).computeOriginalStates(limit, reservation::resize);
-        for (int index = 0;
-                output.isEmpty()
-                        && index < REREAD_DIVISORS.size()
-                        && version.plan().groupsByTime();
-                index++) {
-            TimeRanges times = version.plan().conditions().times();
-            long length = times.intersect(WindowShift.between(version.plan(), version.plan())
-                                    .past())
-                            .getLength()
-                    / REREAD_DIVISORS.get(index);
-            TimeRanges kept =
-                    times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
-            reservation.close();
-            if (!recountRows(view, kept, waitsForRows)) {
-                break;
-            }
-            output = view.getTable(memory).computeOriginalStates(limit, reservation::resize);
-        }
-        reservation.resize(output.map(Batch::getSizeInBytes).orElse(0L));
-        return output;
+    CacheResult readView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
+        return runStep(
+                view,
+                target,
+                policy,
+                true,
+                step -> computeOutput(view, target, policy, memory)
+                        .map(output -> output.hasOutput()
+                                ? CacheResult.of(
+                                        step.getOutcome(), step.summary().readRowCount(), output.batches())
+                                : output));
     }
 
-    /** Removes the rows outside {@code kept} from the state and adds them again. Returns whether both succeeded. */
-    private boolean recountRows(IncrementalView view, TimeRanges kept, boolean waitsForRows) {
-        IncrementalView.Version version = view.getVersion();
+    /** Like {@link #readView}, without an output. Unless {@code discardsState}, a state that has no delta is kept. */
+    CacheResult stepView(IncrementalView view, IncrementalView.Version target, boolean discardsState) {
+        return runStep(view, target, LoadPolicy.NON_WAITING, discardsState, Optional::of);
+    }
+
+    /** {@code reader} runs before the next step changes the state. It returns nothing if the view has left {@code target} anyway. */
+    private CacheResult runStep(
+            IncrementalView view,
+            IncrementalView.Version target,
+            LoadPolicy policy,
+            boolean discardsState,
+            Function<CacheResult, Optional<CacheResult>> reader) {
+        while (view.hasState()) {
+            try (StepQueue.Step step = view.addStep(target)) {
+                Optional<CacheResult> result = attemptStep(view, step, target, policy, discardsState);
+                if (result.filter(CacheResult::hasOutput).isPresent()) {
+                    step.markApplied();
+                    result = result.flatMap(reader);
+                }
+                if (result.isPresent()) {
+                    return result.get();
+                }
+            }
+        }
+        return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
+    }
+
+    /** Returns nothing if the view does not have the state from which {@code step} starts. */
+    private Optional<CacheResult> attemptStep(
+            IncrementalView view,
+            StepQueue.Step step,
+            IncrementalView.Version target,
+            LoadPolicy policy,
+            boolean discardsState) {
+        IncrementalView.Version start = step.getStart();
         try (MemoryBudget memory = pool.createBudget()) {
-            CacheResult rows = requestDelta(
-                    version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows, memory);
-            return rows.hasOutput()
-                    && applyDelta(
-                                    view,
-                                    view.getTable(memory),
-                                    version,
-                                    CacheResult.ofDelta(rows.getOutcome(), 0, rows.getRemoved(), rows.getAdded()))
-                            .hasOutput()
-                    && applyDelta(view, view.getTable(memory), version, rows).hasOutput();
+            CacheResult delta = computeDelta(start, target, policy, memory);
+            if (delta.getOutcome() == CacheOutcome.COLD || delta.getOutcome() == CacheOutcome.MEMORY_IN_USE) {
+                return Optional.of(delta);
+            }
+            step.awaitPreviousStep();
+            return view.accessVersion(start, () -> {
+                if (delta.hasOutput()) {
+                    return applyDelta(view, view.getTable(memory), target, delta);
+                }
+                if (discardsState
+                        && start.cut().positions().isAtOrBefore(target.cut().positions())) {
+                    view.discardState();
+                }
+                return delta;
+            });
         }
     }
 
     /**
-     * Steps {@code view}, whose state the caller has locked. A step that fails or is canceled leaves the state unchanged.
-     * A state that no step can reach {@code target} from is discarded, unless it is the newer one.
+     * Returns nothing if {@code view} has left {@code version}, and discards a state that has forgotten too much. That happens to an
+     * extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
      */
-    CacheResult stepView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
-        IncrementalView.Version current = view.getVersion();
-        CacheResult result = attemptStep(view, target, waitsForRows);
-        if (!result.hasOutput()
-                && result.getOutcome() != CacheOutcome.COLD
-                && result.getOutcome() != CacheOutcome.MEMORY_IN_USE
-                && current.cut().positions().isAtOrBefore(target.cut().positions())) {
-            view.discardState();
+    private Optional<CacheResult> computeOutput(
+            IncrementalView view, IncrementalView.Version version, LoadPolicy policy, MemoryBudget memory) {
+        MemoryBudget.Reservation reservation = memory.createReservation();
+        for (int attempt = 0; ; attempt++) {
+            boolean isLastAttempt =
+                    attempt == REREAD_DIVISORS.size() || !version.plan().groupsByTime();
+            Optional<CacheResult> result = view.accessVersion(version, () -> {
+                Optional<Batch> output = view.getTable(memory)
+                        .computeOriginalStates(version.plan().getLimit(), reservation::resize);
+                reservation.resize(output.map(Batch::getSizeInBytes).orElse(0L));
+                if (output.isEmpty() && isLastAttempt) {
+                    view.discardState();
+                }
+                return output.map(states -> CacheResult.of(CacheOutcome.REFRESHED, 0, List.of(states)))
+                        .orElseGet(() -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE));
+            });
+            if (isLastAttempt || result.isEmpty() || result.get().hasOutput()) {
+                return result;
+            }
+            recountOldestRows(view, version, REREAD_DIVISORS.get(attempt), policy);
         }
-        return result;
     }
 
-    /** Like {@link #stepView}, but keeps the state if there is no delta. */
-    CacheResult attemptStep(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+    /** Removes the first of {@code divisor} parts of the window from the state and adds it again, if its rows can be read. */
+    private void recountOldestRows(
+            IncrementalView view, IncrementalView.Version version, int divisor, LoadPolicy policy) {
+        TimeRanges times = version.plan().conditions().times();
+        long length = times.intersect(WindowShift.between(version.plan(), version.plan())
+                                .past())
+                        .getLength()
+                / divisor;
+        TimeRanges kept = times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
         try (MemoryBudget memory = pool.createBudget()) {
-            CacheResult delta = computeDelta(view.getVersion(), target, waitsForRows, memory);
-            return delta.hasOutput() ? applyDelta(view, view.getTable(memory), target, delta) : delta;
+            CacheResult rows = requestDelta(
+                    version, List.of(new ChangeWindow(kept, version.cut().positions())), null, policy, memory);
+            if (rows.hasOutput()) {
+                CacheResult inverse = CacheResult.ofDelta(rows.getOutcome(), 0, rows.getRemoved(), rows.getAdded());
+                view.accessVersion(
+                        version,
+                        () -> applyDelta(view, view.getTable(memory), version, inverse)
+                                        .hasOutput()
+                                && applyDelta(view, view.getTable(memory), version, rows)
+                                        .hasOutput());
+            }
         }
     }
 
     /** Returns what turns the state at {@code current} into that at {@code target}. */
     CacheResult computeDelta(
-            IncrementalView.Version current,
-            IncrementalView.Version target,
-            boolean waitsForRows,
-            MemoryBudget memory) {
+            IncrementalView.Version current, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
         if (!current.cut()
                 .findChangedTimes(target.cut())
                 .intersect(current.plan().conditions().times())
@@ -131,8 +176,7 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
                 ? null
                 : new CacheRequest.Removal(
                         current.plan().createDeltaFragment(), new ChangeWindow(shift.removed(), positions));
-        return requestDelta(
-                target, List.of(new ChangeWindow(shift.stable(), positions)), removal, waitsForRows, memory);
+        return requestDelta(target, List.of(new ChangeWindow(shift.stable(), positions)), removal, policy, memory);
     }
 
     /** Returns what turns a state that has the rows of {@code windows} and of {@code removal} into that at {@code target}. */
@@ -140,7 +184,7 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
             IncrementalView.Version target,
             List<ChangeWindow> windows,
             CacheRequest.@Nullable Removal removal,
-            boolean waitsForRows,
+            LoadPolicy policy,
             MemoryBudget memory) {
         TimeConditions conditions = target.plan().conditions();
         TimeRanges added = windows.stream().map(ChangeWindow::times).reduce(conditions.times(), TimeRanges::subtract);
@@ -153,7 +197,7 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
                         added,
                         removal,
                         conditions.findUpcomingTimes(target.cut().getDefinition()),
-                        waitsForRows,
+                        policy,
                         Medium.MEMORY),
                 memory);
     }
@@ -163,9 +207,10 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
         try (MemoryBudget memory = pool.createBudget()) {
             return requestDelta(
                     version,
-                    List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())),
+                    List.of(new ChangeWindow(
+                            version.plan().conditions().times(), version.cut().positions())),
                     null,
-                    false,
+                    LoadPolicy.NON_WAITING,
                     memory);
         }
     }

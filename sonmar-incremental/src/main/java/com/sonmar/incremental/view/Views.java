@@ -17,6 +17,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,7 @@ public final class Views {
 
     private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(100);
     private static final int MAX_BACKGROUND_STEP_COUNT = 2;
+    private static final int MAX_CONCURRENT_TRANSFER_COUNT = 8;
     private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
 
     private final CachePeers peers;
@@ -74,7 +77,7 @@ public final class Views {
     public CacheResult refreshView(CacheRequest.Refresh request, MemoryBudget memory) {
         IncrementalView.Version target =
                 new IncrementalView.Version(ViewPlan.create(request.fragment()).orElseThrow(), request.cut());
-        ViewKey key = target.plan().createKey(request.cut().createKey());
+        ViewKey key = target.plan().createKey();
         if (request.seed() instanceof List<Batch> seed) {
             IncrementalView view = registry.getOrCreateView(key, target);
             return runRequest(view, memory, phase -> seedView(view, target, seed, phase));
@@ -111,7 +114,9 @@ public final class Views {
         if (rejections.getIfPresent(view) instanceof CacheOutcome rejection) {
             return CacheResult.of(rejection);
         }
-        return runRequest(view, memory, phase -> answerRequest(view, target, effort, phase));
+        boolean isRepeated =
+                view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE || demand.recordFirstExecution(target.plan());
+        return runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
     }
 
     /** Only a result with output keeps what {@code work} has reserved. */
@@ -134,8 +139,7 @@ public final class Views {
     public CacheResult storeCheckpoint(CacheRequest.Checkpoint checkpoint) {
         IncrementalView.Version version = new IncrementalView.Version(
                 ViewPlan.create(checkpoint.fragment()).orElseThrow(), checkpoint.cut());
-        IncrementalView view = registry.getOrCreateView(
-                version.plan().createKey(checkpoint.cut().createKey()), version);
+        IncrementalView view = registry.getOrCreateView(version.plan().createKey(), version);
         demand.recordRequest(version.plan());
         view.accessState(() -> {
             if (!view.hasState()
@@ -148,6 +152,23 @@ public final class Views {
             return view;
         });
         return stepper.preloadRows(version);
+    }
+
+    /** Sends the views whose placement keys {@code isSelected} accepts to {@code recipient}, and returns their number. */
+    public int sendViews(Member recipient, IntPredicate isSelected, Supplier<Positions> committedPositions) {
+        List<IncrementalView> selected = registry.listViews().stream()
+                .filter(view -> view.hasState() && isSelected.test(view.getPlacementKey()))
+                .toList();
+        TaskGroup.mapConcurrently(selected, MAX_CONCURRENT_TRANSFER_COUNT, view -> {
+            // The recipient's group may lack older changes, and a view over history is costly to compute again.
+            if (view.getUsage() == IncrementalView.Usage.REFRESHED
+                    && !view.getVersion().plan().findHistory().isEmpty()) {
+                stepIdleView(view, committedPositions.get());
+            }
+            sendCheckpoint(view, List.of(recipient));
+            return view;
+        });
+        return selected.size();
     }
 
     /** Removes views that are idle or beyond {@code maxBytes}, and returns the size of the others. */
@@ -176,8 +197,7 @@ public final class Views {
     }
 
     private CacheResult stepIdleView(IncrementalView view, Positions positions) {
-        CacheResult result = CacheResult.catchFailure(() -> view.accessState(
-                () -> view.hasState() ? advanceView(view, positions) : CacheResult.of(CacheOutcome.COLD)));
+        CacheResult result = CacheResult.catchFailure(() -> advanceView(view, positions));
         if (result.getOutcome() == CacheOutcome.EVALUATION_ERROR) {
             rejectView(view, result.getOutcome());
         }
@@ -189,12 +209,12 @@ public final class Views {
     private CacheResult advanceView(IncrementalView view, Positions positions) {
         IncrementalView.Version current = view.getVersion();
         IncrementalView.Version target = createVersion(current.plan(), current.cut(), positions);
-        CacheResult step = stepper.attemptStep(view, target, false);
+        CacheResult step = stepper.stepView(view, target, false);
         if (step.hasOutput() || !view.hasState()) {
             return step;
         }
         TableCut newest = snapshots.findNewestContent(current.cut()).orElse(current.cut());
-        return stepper.stepView(view, createVersion(current.plan(), newest, positions), false);
+        return stepper.stepView(view, createVersion(current.plan(), newest, positions), true);
     }
 
     private static IncrementalView.Version createVersion(ViewPlan plan, TableCut cut, Positions minPositions) {
@@ -203,19 +223,25 @@ public final class Views {
 
     /** A state that cannot step, or has forgotten too much to give its result, is computed again once. */
     private CacheResult answerRequest(
-            IncrementalView view, IncrementalView.Version target, CacheRequest.Effort effort, MemoryBudget memory) {
-        boolean waitsForRows = effort == CacheRequest.Effort.LOAD_ROWS;
+            IncrementalView view,
+            IncrementalView.Version target,
+            CacheRequest.Effort effort,
+            boolean isRepeated,
+            MemoryBudget memory) {
+        LoadPolicy policy = new LoadPolicy(effort == CacheRequest.Effort.LOAD_ROWS, isRepeated);
         while (true) {
             if (effort == CacheRequest.Effort.EXISTING_VIEW && !view.hasState()) {
                 return CacheResult.of(CacheOutcome.COLD);
             }
-            Optional<CacheResult> start = view.awaitState(() -> starter.startView(view, target, waitsForRows));
+            Optional<CacheResult> start = view.awaitState(() -> starter.startView(view, target, policy));
             if (start.isPresent() && !start.get().hasOutput()) {
                 return start.get();
             }
-            CacheResult result = view.accessState(() -> view.hasState()
-                    ? readView(view, target, waitsForRows, start, memory)
-                    : CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE));
+            CacheResult result = readView(view, target, policy, memory);
+            if (result.hasOutput() && start.isPresent()) {
+                return CacheResult.of(
+                        start.get().getOutcome(), start.get().summary().readRowCount(), result.batches());
+            }
             if (result.hasOutput() || start.isPresent() || view.hasState()) {
                 return result;
             }
@@ -223,30 +249,18 @@ public final class Views {
     }
 
     private CacheResult readView(
-            IncrementalView view,
-            IncrementalView.Version target,
-            boolean waitsForRows,
-            Optional<CacheResult> start,
-            MemoryBudget memory) {
+            IncrementalView view, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
         if (view.isOvertaken(target)) {
             try (MemoryBudget copies = memory.createCopyBudget()) {
-                CacheResult fromCopy = readView(view.copyView(copies), target, waitsForRows, start, memory);
-                if (fromCopy.hasOutput()) {
-                    return fromCopy;
+                Optional<CacheResult> fromCopy = view.copyView(copies)
+                        .map(copy -> stepper.readView(copy, target, policy, memory))
+                        .filter(CacheResult::hasOutput);
+                if (fromCopy.isPresent()) {
+                    return fromCopy.get();
                 }
             }
         }
-        CacheResult step = stepper.stepView(view, target, waitsForRows);
-        if (!step.hasOutput()) {
-            return step;
-        }
-        Optional<Batch> states = stepper.computeOutput(view, target.plan().getLimit(), waitsForRows, memory);
-        if (states.isEmpty()) {
-            view.discardState();
-            return CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE);
-        }
-        CacheResult.Summary summary = start.orElse(step).summary();
-        return CacheResult.of(summary.outcome(), summary.readRowCount(), List.of(states.get()));
+        return stepper.readView(view, target, policy, memory);
     }
 
     private CacheResult seedView(

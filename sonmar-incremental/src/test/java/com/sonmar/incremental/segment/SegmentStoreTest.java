@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.collect.ImmutableMap;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -18,6 +22,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -30,12 +35,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -49,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each step of a store's maintenance, and then compares its rows with scans at every cut so far. */
 class SegmentStoreTest {
+    private static final int STORE_COLUMN = 2;
     private static final int CHANNEL_COLUMN = 3;
     private static final long OFF_HEAP_BYTES = 4 << 20;
     private static final long HOUR = 3600 * SECOND;
@@ -235,19 +243,7 @@ class SegmentStoreTest {
             tables.replaceEvents(TimeRanges.NONE, List.of(TableFixture.drawRow(random, 2, NOW - 100 * HOUR)));
             tables.appendRows("events", List.of(TableFixture.drawRow(random, 3, NOW)), _ -> false);
 
-            checkQuery(
-                    panel,
-                    tables.getPositions(),
-                    delta -> evaluator.apply(new CacheRequest.Delta(
-                            delta.cut(),
-                            delta.shards(),
-                            delta.fragment(),
-                            List.of(),
-                            delta.addedTimes(),
-                            null,
-                            TimeRanges.NONE,
-                            false,
-                            Medium.MEMORY)));
+            checkQuery(panel, tables.getPositions(), delta -> evaluator.apply(createNonWaitingDelta(delta)));
             checkQuery("SELECT count(*), sum(id) FROM events", tables.getPositions(), evaluator);
         }
     }
@@ -288,7 +284,7 @@ class SegmentStoreTest {
                 TimeRanges.NONE,
                 new CacheRequest.Removal(fragment, removed),
                 TimeRanges.NONE,
-                true,
+                LoadPolicy.WAITING,
                 Medium.MEMORY));
 
         await().until(() -> Partition.uniteTimes(listPartitions()).encloses(bound, bound + 80 * SECOND));
@@ -307,7 +303,7 @@ class SegmentStoreTest {
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
             store.getLoader()
                     .prefetchTimes(
-                            new RequiredRows(TimeRanges.ALL, delta.fragment().columns(), NOW, Medium.MEMORY));
+                            new RequiredRows(TimeRanges.ALL, delta.fragment().columns(), NOW, Medium.MEMORY, true));
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(CacheResult.catchFailure(() -> computeDelta(delta)).getOutcome())
                         .isEqualTo(CacheOutcome.FAILED);
@@ -345,6 +341,75 @@ class SegmentStoreTest {
             stores.computeDelta(delta.withShards(List.of(0, 1)), new MemoryBudget(1 << 26));
             assertThat(stores.getSizeInBytes(Medium.MEMORY)).isLessThan(allShardsBytes * 5 / 4);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "orders"})
+    void keepsTheRowsOfItsRemainingShards(String table) {
+        List<List<Object>> rows = IntStream.range(0, 20_000)
+                .mapToObj(id -> TableFixture.drawRow(random, id, NOW - id))
+                .toList();
+        tables.archiveEvents(rows);
+        tables.appendRows(table, rows, _ -> false);
+        String panel = TOTALS.replace("orders", table);
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions);
+                SegmentStores others = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            stores.setOwnedShards(Set.of(0, 1, 2));
+            checkQuery(panel, tables.getPositions(), delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26)));
+            long allShardsBytes = stores.getSizeInBytes(Medium.MEMORY);
+            // The remaining shard's delta is COLD if any row has to be loaded.
+            Function<CacheRequest.Delta, CacheResult> evaluator = delta -> CacheResult.addDeltas(List.of(
+                    stores.computeDelta(createNonWaitingDelta(delta).withShards(List.of(1)), new MemoryBudget(1 << 26)),
+                    others.computeDelta(delta.withShards(List.of(0, 2)), new MemoryBudget(1 << 26))));
+            tables.appendRows(table, rows.subList(0, 500), _ -> false);
+            checkQuery(panel, tables.getPositions(), evaluator);
+            stores.setOwnedShards(Set.of(1));
+            checkQuery(panel, tables.getPositions(), evaluator);
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> stores.getSizeInBytes(Medium.MEMORY) < allShardsBytes / 2);
+            checkQuery(panel, tables.getPositions(), evaluator);
+        }
+    }
+
+    @Test
+    void holdsAColumnOnlyForTheTimesThatReadIt() {
+        upsertRecentRows(0, 20_000);
+        checkAllCuts("SELECT count(t) FROM orders");
+        String wideQuery =
+                "SELECT count(channel), sum(id), sum(store) FROM orders WHERE t > now() - interval '1 minute'";
+        checkAllCuts(wideQuery);
+        Supplier<Partition> oldest = () ->
+                store.getPartitions().findPartitions(TimeRanges.of(0, NOW)).getFirst();
+        assertThat(oldest.get().columns()).contains(CHANNEL_COLUMN);
+
+        upsertRows(20_000, PartitionWriter.TARGET_ROW_COUNT * 2, _ -> NOW - random.nextLong(HOUR));
+        foldAllChanges();
+        foldAllChanges();
+        assertThat(oldest.get().columns()).doesNotContain(CHANNEL_COLUMN);
+        assertThat(listPartitions().getLast().columns()).contains(CHANNEL_COLUMN);
+        checkAllCuts(wideQuery);
+        checkAllCuts(TOTALS);
+    }
+
+    @Test
+    void clustersByTheColumnWithTheMostFilterValues() {
+        Fragment template = tables.planView(TOTALS, NOW).getFragment();
+        Map<Integer, Integer> valueCountsByColumn = ImmutableMap.of(0, 300, STORE_COLUMN, 2000);
+        valueCountsByColumn.forEach((column, valueCount) -> {
+            for (long value = 0; value < valueCount; value++) {
+                Value point = new Value(template.table().getColumnType(column), value);
+                store.getSource()
+                        .getFilters()
+                        .recordFilters(new Fragment(
+                                template.table(),
+                                template.columns(),
+                                new ScanBounds(Map.of(column, List.of(new ValueRange(point, point)))),
+                                template.context(),
+                                template.stages(),
+                                template.output()));
+            }
+            assertThat(store.getSource().chooseClusterColumn()).isEqualTo(column);
+        });
     }
 
     @Test
@@ -413,7 +478,7 @@ class SegmentStoreTest {
 
     @Test
     void changesOfManyTablesShareAPartOfTheBudget() {
-        SegmentBudget budget = new SegmentBudget(1000, 0, _ -> 0);
+        SegmentBudget budget = new SegmentBudget(1000, 0, _ -> 0, _ -> 0);
 
         assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 120L))).isEqualTo(40);
         assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 1L))).isEqualTo(120);
@@ -423,9 +488,10 @@ class SegmentStoreTest {
         TableCut cut = tables.getCut("orders");
         store = new SegmentStore(
                 new StoreSource(tables.getContext(), cut, cut.listShards()),
-                new SegmentBudget(1 << 28, 1 << 28, _ -> 0));
+                new SegmentBudget(1 << 28, 1 << 28, _ -> 0, _ -> 0));
         maintenance = new StoreMaintenance(store);
-        store.recordUse(tables.planView(TOTALS, NOW).getFragment());
+        Fragment totals = tables.planView(TOTALS, NOW).getFragment();
+        store.recordUse(totals, totals.columns(), TimeRanges.NULL_TIME, true);
     }
 
     private void upsertRecentRows(int firstId, int rowCount) {
@@ -487,6 +553,19 @@ class SegmentStoreTest {
         return new DeltaEvaluator(store, delta, new MemoryBudget(1 << 26)).computeDelta();
     }
 
+    private static CacheRequest.Delta createNonWaitingDelta(CacheRequest.Delta delta) {
+        return new CacheRequest.Delta(
+                delta.cut(),
+                delta.shards(),
+                delta.fragment(),
+                List.of(),
+                delta.addedTimes(),
+                null,
+                TimeRanges.NONE,
+                LoadPolicy.NON_WAITING,
+                Medium.MEMORY);
+    }
+
     private static CacheRequest.Delta createDelta(TableCut cut, ViewPlan plan) {
         return new CacheRequest.Delta(
                 cut,
@@ -496,7 +575,7 @@ class SegmentStoreTest {
                 plan.conditions().times(),
                 null,
                 TimeRanges.NONE,
-                true,
+                LoadPolicy.WAITING,
                 Medium.MEMORY);
     }
 }

@@ -11,6 +11,7 @@ import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.time.TimeRanges;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,9 +45,10 @@ class IdleViewTest {
             tables.appendRows("events", drawRows(0), _ -> false);
             ViewStepper stepper = new ViewStepper(worker, pool, 1 << 20);
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> stepper.requestDelta(replaced, List.of(), null, false, pool.createBudget())
-                                    .getOutcome()
-                            == CacheOutcome.CHANGES_UNAVAILABLE);
+                    .until(() ->
+                            stepper.requestDelta(replaced, List.of(), null, LoadPolicy.NON_WAITING, pool.createBudget())
+                                            .getOutcome()
+                                    == CacheOutcome.CHANGES_UNAVAILABLE);
 
             views.stepIdleViews(tables::getPositions, Duration.ZERO);
 
