@@ -30,7 +30,8 @@ public final class CacheClient {
 
     public CacheResult refreshView(CacheRequest.Refresh request, int placementKey, MemoryBudget budget) {
         for (Attempt attempt = Attempt.FIRST; ; ) {
-            List<Member> owners = directory.getAssignment().listViewOwners(placementKey, directory::isAvailable);
+            List<Member> owners =
+                    directory.getAssignment().listViewOwners(placementKey, directory::isAvailable, System.nanoTime());
             Member worker = owners.getFirst();
             try {
                 for (int index = 0; owners.size() > 1 && index < owners.size(); index++) {

@@ -1,6 +1,10 @@
 package com.sonmar.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.metadata.Member;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -8,21 +12,98 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Workers that divide all shards, with their tails and segments, and all views among themselves. */
+/**
+ * Workers that divide all shards, with their tails and segments, and all views among themselves. The membership determines the
+ * planned division. A shard or a view moves to its planned owner only once that reports to hold it.
+ */
 public final class ServingGroup {
     static final int MAX_SIZE = 16;
 
-    private final List<Member> members;
-    private final List<Member> shardOwners;
+    /** A group that has loaded shards takes its views back evenly over this period, so that new processes compile under a low load. */
+    static final Duration RAMP_PERIOD = Duration.ofSeconds(20);
 
-    ServingGroup(List<Member> members) {
-        this.members = members;
-        shardOwners = assignShards(members);
+    private final List<Member> plannedMembers;
+    private final List<Member> plannedOwners;
+    private final Map<Member, WorkerStatuses.Report> reports;
+    private final List<Member> shardOwners;
+    private final List<Member> viewOwners;
+    private final List<Member> members;
+    private final boolean isWarm;
+
+    /** {@code reports} are those of the group's workers, also of those that are no longer among {@code plannedMembers}. */
+    ServingGroup(List<Member> plannedMembers, Map<Member, WorkerStatuses.Report> reports) {
+        this.plannedMembers = plannedMembers;
+        this.reports = reports;
+        plannedOwners = assignShards(plannedMembers);
+        List<Member> holders = reports.keySet().stream()
+                .sorted(Comparator.comparing(Member::name))
+                .toList();
+        shardOwners = IntStream.range(0, MAX_SIZE)
+                .mapToObj(slot -> Stream.concat(Stream.of(plannedOwners.get(slot)), holders.stream())
+                        .filter(worker -> holdsShard(worker, slot))
+                        .findFirst()
+                        .orElse(plannedOwners.get(slot)))
+                .toList();
+        List<Member> viewHolders = holders.stream()
+                .filter(worker -> requireNonNull(reports.get(worker)).status().hasViews())
+                .toList();
+        viewOwners = viewHolders.isEmpty() ? plannedMembers : viewHolders;
+        members = Stream.concat(viewOwners.stream(), shardOwners.stream())
+                .distinct()
+                .toList();
+        isWarm = IntStream.range(0, MAX_SIZE).allMatch(slot -> holdsShard(shardOwners.get(slot), slot));
     }
 
-    public Member getShardOwner(int shard) {
-        return shardOwners.get(shard % MAX_SIZE);
+    /** The shards of one slot have the same owner. */
+    public static int getSlot(int shard) {
+        return shard % MAX_SIZE;
+    }
+
+    /** Returns the planned owner of a view among {@code plannedMembers}. */
+    public static Member findPlannedViewOwner(int placementKey, List<Member> plannedMembers) {
+        return RendezvousHash.findOwner(placementKey, plannedMembers, _ -> true);
+    }
+
+    public List<Member> getPlannedMembers() {
+        return plannedMembers;
+    }
+
+    public List<Integer> listPlannedSlots(Member worker) {
+        return IntStream.range(0, MAX_SIZE)
+                .filter(slot -> plannedOwners.get(slot).equals(worker))
+                .boxed()
+                .toList();
+    }
+
+    public boolean isAtPlannedOwner(int slot) {
+        return holdsShard(plannedOwners.get(slot), slot);
+    }
+
+    Member getShardOwner(int shard) {
+        return shardOwners.get(getSlot(shard));
+    }
+
+    boolean holdsShard(Member worker, int shard) {
+        return reports.get(worker) instanceof WorkerStatuses.Report report
+                && report.status().shardSlots().contains(getSlot(shard));
+    }
+
+    /** Returns whether the owner of each shard holds it. */
+    boolean isWarm() {
+        return isWarm;
+    }
+
+    /** Returns whether the {@link #RAMP_PERIOD} since the group last loaded a shard has reached a view. */
+    boolean hasRampedUp(int placementKey, long nowNanos) {
+        long delayNanos = Math.floorMod(VectorHashes.hashLong(placementKey), RAMP_PERIOD.toNanos());
+        for (WorkerStatuses.Report report : reports.values()) {
+            if (nowNanos - report.gainNanos() < delayNanos) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the owner of a shard or, if that is not available, a substitute. */
@@ -32,9 +113,10 @@ public final class ServingGroup {
     }
 
     Member findViewOwner(int placementKey, Predicate<Member> isAvailable) {
-        return RendezvousHash.findOwner(placementKey, members, isAvailable);
+        return RendezvousHash.findOwner(placementKey, viewOwners, isAvailable);
     }
 
+    /** Returns the workers that own shards or views now. */
     List<Member> getMembers() {
         return members;
     }

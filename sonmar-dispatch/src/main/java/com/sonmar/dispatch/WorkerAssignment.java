@@ -1,5 +1,7 @@
 package com.sonmar.dispatch;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Member;
@@ -16,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Says which worker does what. Each {@link ServingGroup} has an owner of every shard, and those take turns to scan the
@@ -27,28 +30,26 @@ public final class WorkerAssignment {
     private static final int DAYS_PER_AFFINITY_KEY = 32;
 
     private final List<Member> workers;
-    private final SlowStart slowStart;
+    private final Map<Member, WorkerStatuses.Report> reports;
     private final int groupCount;
     private final NavigableMap<Integer, ServingGroup> groupsByNumber = new TreeMap<>();
+    private final List<Member> plannedWorkers;
     private final List<Member> servingWorkers;
     private final List<Member> scanOwners = new ArrayList<>();
 
     /** @param workers in order of name; at least one */
-    public WorkerAssignment(List<Member> workers, Settings settings) {
-        this(workers, settings, new SlowStart(System::nanoTime));
-    }
-
-    WorkerAssignment(List<Member> workers, Settings settings, SlowStart slowStart) {
+    WorkerAssignment(List<Member> workers, Map<Member, WorkerStatuses.Report> reports, Settings settings) {
         this.workers = workers;
-        this.slowStart = slowStart;
+        this.reports = reports;
         groupCount = settings.get(DispatchSettings.GROUP_COUNT);
-        workers.stream()
-                .collect(Collectors.groupingBy(worker -> getGroupNumber(worker, groupCount)))
+        planGroups(workers, settings)
                 .forEach((number, members) -> groupsByNumber.put(
                         number,
-                        new ServingGroup(members.stream()
-                                .limit(settings.get(DispatchSettings.MAX_GROUP_SIZE))
-                                .toList())));
+                        new ServingGroup(
+                                members,
+                                ImmutableMap.copyOf(Maps.filterKeys(
+                                        reports, worker -> getGroupNumber(worker, groupCount) == number)))));
+        plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())
                 .toList();
@@ -59,8 +60,47 @@ public final class WorkerAssignment {
         }
     }
 
-    public boolean hasWorkers(List<Member> members) {
+    /** Returns the planned members of all groups. */
+    static List<Member> listPlannedWorkers(List<Member> workers, Settings settings) {
+        return planGroups(workers, settings).values().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Returns the planned members of each group that has any, by group number. */
+    private static Map<Integer, List<Member>> planGroups(List<Member> workers, Settings settings) {
+        return workers.stream()
+                .collect(Collectors.groupingBy(
+                        worker -> getGroupNumber(worker, settings.get(DispatchSettings.GROUP_COUNT)),
+                        TreeMap::new,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(),
+                                members -> members.stream()
+                                        .limit(settings.get(DispatchSettings.MAX_GROUP_SIZE))
+                                        .toList())));
+    }
+
+    public boolean isRegistered(Member worker) {
+        return workers.contains(worker);
+    }
+
+    /** Returns the workers that hold shards or views, or are planned to. */
+    public List<Member> listCacheWorkers() {
+        return Stream.concat(plannedWorkers.stream(), reports.keySet().stream())
+                .distinct()
+                .toList();
+    }
+
+    boolean hasWorkers(List<Member> members) {
         return workers.equals(members);
+    }
+
+    boolean hasReports(Map<Member, WorkerStatuses.Report> current) {
+        return reports.equals(current);
+    }
+
+    List<Member> getPlannedWorkers() {
+        return plannedWorkers;
     }
 
     /** Returns the group that {@code worker} belongs to, or any group if that has no member. */
@@ -76,11 +116,12 @@ public final class WorkerAssignment {
     /** Returns the worker that scans a shard: one that follows its tails or, if none is available, a substitute. */
     Member findShardOwner(int shard, Predicate<Member> isAvailable) {
         Member owner = scanOwners.get(shard % ServingGroup.MAX_SIZE);
-        return isAvailable.test(owner) && slowStart.isWarm(owner, shard)
+        return isAvailable.test(owner) && findGroup(owner).holdsShard(owner, shard)
                 ? owner
                 : listShardOwners(shard).stream()
                         .filter(isAvailable)
-                        .max(Comparator.comparing((Member worker) -> slowStart.isWarm(worker, shard))
+                        .max(Comparator.comparing(
+                                        (Member worker) -> findGroup(worker).holdsShard(worker, shard))
                                 .thenComparing(owner::equals))
                         .orElseGet(() -> RendezvousHash.findOwner(shard, servingWorkers, isAvailable));
     }
@@ -144,11 +185,12 @@ public final class WorkerAssignment {
     }
 
     /** Returns a view's owner in each complete group, in order of preference; or one available worker, if no group is complete. */
-    List<Member> listViewOwners(int placementKey, Predicate<Member> isAvailable) {
+    List<Member> listViewOwners(int placementKey, Predicate<Member> isAvailable, long nowNanos) {
         List<Member> owners = getGroups().stream()
                 .filter(group -> group.isComplete(isAvailable))
                 .map(group -> group.findViewOwner(placementKey, _ -> true))
-                .sorted(Comparator.comparing((Member owner) -> !isGroupWarm(owner, placementKey))
+                .sorted(Comparator.comparing((Member owner) -> !findGroup(owner).isWarm())
+                        .thenComparing(owner -> !findGroup(owner).hasRampedUp(placementKey, nowNanos))
                         .thenComparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
                 .toList();
         return owners.isEmpty() ? List.of(RendezvousHash.findOwner(placementKey, servingWorkers, isAvailable)) : owners;
@@ -156,10 +198,6 @@ public final class WorkerAssignment {
 
     Member findCubeOwner(long tableId, Predicate<Member> isAvailable) {
         return RendezvousHash.findOwner((int) tableId, servingWorkers, isAvailable);
-    }
-
-    private boolean isGroupWarm(Member worker, int placementKey) {
-        return findGroup(worker).isComplete(member -> slowStart.isWarm(member, placementKey));
     }
 
     private List<Member> listShardOwners(int shard) {

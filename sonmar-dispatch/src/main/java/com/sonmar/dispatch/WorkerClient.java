@@ -73,7 +73,13 @@ public final class WorkerClient {
         workerTimeout = settings.get(DispatchSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
 
-        directory = new WorkerDirectory(membership, settings, this::probeWorker);
+        directory = new WorkerDirectory(
+                membership,
+                settings,
+                this::probeWorker,
+                new WorkerStatuses(
+                        worker -> rpc.call(worker.rpcAddress(), WorkerProtocol.GET_STATUS, true, workerTimeout),
+                        System::nanoTime));
     }
 
     private boolean probeWorker(Member worker) {
@@ -166,6 +172,11 @@ public final class WorkerClient {
 
     public void releaseOutput(OutputLocation location) {
         rpc.call(location.worker().rpcAddress(), WorkerProtocol.CANCEL, location.scanId(), workerTimeout);
+    }
+
+    /** Waits until at least one worker is registered. */
+    public WorkerAssignment getAssignment() {
+        return directory.getAssignment();
     }
 
     public int getScannerCount() {

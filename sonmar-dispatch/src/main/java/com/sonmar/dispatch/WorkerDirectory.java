@@ -10,6 +10,7 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,14 @@ final class WorkerDirectory {
     private final Membership membership;
     private final Settings settings;
     private final Duration timeout;
-    private final SlowStart slowStart = new SlowStart(System::nanoTime);
+    private final WorkerStatuses statuses;
     private volatile @Nullable WorkerAssignment assignment;
     private final SuspectedWorkers suspects;
     private final Cache<Member, Long> recentRepliers =
             Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
-    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe) {
+    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe, WorkerStatuses statuses) {
+        this.statuses = statuses;
         suspects = new SuspectedWorkers(PROBE_INTERVAL, probe);
         this.membership = membership;
         this.settings = settings;
@@ -49,9 +51,12 @@ final class WorkerDirectory {
             workers = membership.getMembers(Role.WORKER);
         }
         WorkerAssignment current = assignment;
-        if (current == null || !current.hasWorkers(workers)) {
-            slowStart.updateWorkers(workers, settings.get(DispatchSettings.GROUP_COUNT));
-            current = new WorkerAssignment(workers, settings, slowStart);
+        Map<Member, WorkerStatuses.Report> reports = statuses.getReports(
+                current != null && current.hasWorkers(workers)
+                        ? current.getPlannedWorkers()
+                        : WorkerAssignment.listPlannedWorkers(workers, settings));
+        if (current == null || !current.hasWorkers(workers) || !current.hasReports(reports)) {
+            current = new WorkerAssignment(workers, reports, settings);
             assignment = current;
         }
         return current;

@@ -8,6 +8,7 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
@@ -60,7 +61,24 @@ public final class WorkerProtocol {
     public static final RpcMethod<Boolean, String[]> PROBE_DEPENDENCIES =
             new RpcMethod<>("worker.probe-dependencies", Boolean.class, String[].class);
 
+    public static final RpcMethod<Boolean, WorkerStatus> GET_STATUS =
+            new RpcMethod<>("worker.get-status", Boolean.class, WorkerStatus.class);
+
+    /** From a worker that takes over shards. */
+    public static final RpcMethod<Boolean, WorkingSet> GET_WORKING_SET =
+            new RpcMethod<>("worker.get-working-set", Boolean.class, WorkingSet.class);
+
+    /** Makes the worker send checkpoints, and returns their number once they have arrived. */
+    public static final RpcMethod<ViewTransfer, Integer> SEND_VIEWS =
+            new RpcMethod<>("worker.send-views", ViewTransfer.class, Integer.class);
+
     private WorkerProtocol() {}
+
+    /** The rows that a worker holds for views, and the IDs of the tables whose tails its recent queries have read. */
+    public record WorkingSet(List<ResidentRows> rows, List<Long> tailTableIds) {}
+
+    /** Selects the views that {@code recipient} owns once its group has {@code plannedMembers}. */
+    public record ViewTransfer(Member recipient, List<Member> plannedMembers) {}
 
     /** @param producerCount the number of requests among which the task is divided */
     public record OutputPartitioning(Partitioning partitioning, int producerCount) {}

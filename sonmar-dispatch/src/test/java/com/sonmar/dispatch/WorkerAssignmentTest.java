@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.common.settings.Settings;
@@ -9,13 +10,16 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.union.Split;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerAssignmentTest {
     private static final Settings DEFAULTS = new Settings(Map.of());
@@ -25,7 +29,7 @@ class WorkerAssignmentTest {
             .mapToObj(index -> new Member("scanner-" + index, Role.SCANNER, 1, "a", ADDRESS, ADDRESS))
             .toList();
 
-    private final WorkerAssignment assignment = new WorkerAssignment(List.of(WORKER), DEFAULTS);
+    private final WorkerAssignment assignment = createWarmAssignment(List.of(WORKER), DEFAULTS);
 
     @Test
     void noScannerExceedsItsShareByMoreThanOneFile() {
@@ -51,7 +55,7 @@ class WorkerAssignmentTest {
     @Test
     void workersDivideTheFirstShardsEvenly() {
         for (int workerCount = 1; workerCount <= 16; workerCount++) {
-            WorkerAssignment group = new WorkerAssignment(
+            WorkerAssignment group = createWarmAssignment(
                     createWorkers(workerCount),
                     new Settings(Map.of("cache.replica-count", "1", "cache.worker-count", "16")));
             for (int shardCount : List.of(2, 4, 8, 16)) {
@@ -68,15 +72,16 @@ class WorkerAssignmentTest {
     void lossOfAWorkerLeavesTheOtherGroupUnchangedAndInCharge() {
         List<Member> workers = createWorkers(6);
         Member lost = workers.getFirst();
-        WorkerAssignment before = new WorkerAssignment(workers, DEFAULTS);
+        WorkerAssignment before = createWarmAssignment(workers, DEFAULTS);
         ServingGroup otherGroup = before.findGroup(workers.get(1));
-        ServingGroup otherGroupAfter = new WorkerAssignment(workers.subList(1, 6), DEFAULTS).findGroup(workers.get(1));
+        ServingGroup otherGroupAfter =
+                createWarmAssignment(workers.subList(1, 6), DEFAULTS).findGroup(workers.get(1));
 
         assertThat(otherGroup.getMembers()).hasSize(3).doesNotContain(lost);
         for (int key = 0; key < 64; key++) {
             assertThat(otherGroupAfter.getShardOwner(key)).isEqualTo(otherGroup.getShardOwner(key));
-            assertThat(before.listViewOwners(key, _ -> true)).hasSize(2);
-            assertThat(before.listViewOwners(key, worker -> worker != lost))
+            assertThat(before.listViewOwners(key, _ -> true, 0)).hasSize(2);
+            assertThat(before.listViewOwners(key, worker -> worker != lost, 0))
                     .containsExactly(otherGroup.findViewOwner(key, _ -> true));
             if (before.findShardOwner(key, _ -> true).equals(lost)) {
                 assertThat(before.findShardOwner(key, worker -> worker != lost))
@@ -86,50 +91,82 @@ class WorkerAssignmentTest {
     }
 
     @Test
-    void groupThatLostAWorkerGetsNoViewsWhileItLoadsTheShards() {
+    void groupThatLostAWorkerGetsNoViewsUntilItHasLoadedTheShards() {
         List<Member> workers = createWorkers(4);
         List<Member> remaining = workers.subList(1, 4);
-        Member survivor = new WorkerAssignment(workers, DEFAULTS)
-                .findGroup(workers.getFirst())
-                .getMembers()
-                .getLast();
-        AtomicLong nowNanos = new AtomicLong();
-        SlowStart slowStart = new SlowStart(nowNanos::get);
-        slowStart.updateWorkers(workers, 2);
-        slowStart.updateWorkers(remaining, 2);
-        WorkerAssignment assignment = new WorkerAssignment(remaining, DEFAULTS, slowStart);
-
-        assertThat(countGroupViews(assignment, survivor)).isZero();
-        nowNanos.set(SlowStart.MIN_DELAY.plus(SlowStart.RAMP_PERIOD).toNanos());
-        assertThat(countGroupViews(assignment, survivor)).isPositive();
+        Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
+        reports.remove(workers.getFirst());
+        Member survivor = workers.get(2);
+        long lateNanos = Duration.ofHours(1).toNanos();
+        assertThat(countGroupViews(new WorkerAssignment(remaining, reports, DEFAULTS), survivor, lateNanos))
+                .isZero();
+        assertThat(countGroupViews(createWarmAssignment(remaining, DEFAULTS), survivor, lateNanos))
+                .isPositive();
     }
 
     @Test
-    void returnedWorkerTakesItsViewsAndScansGradually() {
+    void returnedWorkerGetsNoWorkUntilItIsWarm() {
         List<Member> workers = createWorkers(4);
         Member returned = workers.getFirst();
-        AtomicLong nowNanos = new AtomicLong();
-        SlowStart slowStart = new SlowStart(nowNanos::get);
-        slowStart.updateWorkers(workers.subList(1, 4), 2);
-        slowStart.updateWorkers(workers, 2);
-        WorkerAssignment assignment = new WorkerAssignment(workers, DEFAULTS, slowStart);
-        long finalViewCount = countGroupViews(new WorkerAssignment(workers, DEFAULTS), returned);
-
-        nowNanos.set(SlowStart.MIN_DELAY.toNanos() - 1);
-        assertThat(countGroupViews(assignment, returned)).isZero();
+        Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
+        reports.remove(returned);
+        WorkerAssignment cold = new WorkerAssignment(workers, reports, DEFAULTS);
+        assertThat(countGroupViews(cold, returned, Duration.ofHours(1).toNanos()))
+                .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
-            assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
+            assertThat(cold.findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
         }
-        nowNanos.addAndGet(SlowStart.RAMP_PERIOD.toNanos() / 2);
-        assertThat(countGroupViews(assignment, returned)).isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
-        nowNanos.addAndGet(SlowStart.RAMP_PERIOD.toNanos() / 2);
-        assertThat(countGroupViews(assignment, returned)).isEqualTo(finalViewCount);
     }
 
-    private static long countGroupViews(WorkerAssignment assignment, Member worker) {
+    @Test
+    void warmGroupTakesItsViewsBackGradually() {
+        List<Member> workers = createWorkers(4);
+        Member returned = workers.getFirst();
+        Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
+        reports.computeIfPresent(returned, (_, report) -> new WorkerStatuses.Report(report.status(), 0));
+        WorkerAssignment warm = new WorkerAssignment(workers, reports, DEFAULTS);
+        long finalViewCount = countGroupViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
+        long rampNanos = ServingGroup.RAMP_PERIOD.toNanos();
+        assertThat(countGroupViews(warm, returned, rampNanos / 2))
+                .isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
+        assertThat(countGroupViews(warm, returned, rampNanos)).isEqualTo(finalViewCount);
+    }
+
+    /** The workers are first 4, and then 6 or 2, of which none has loaded anything yet. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 2})
+    void formerOwnersServeUntilThePlannedOnesAreWarm(int workerCount) {
+        WorkerAssignment before = createWarmAssignment(createWorkers(4), DEFAULTS);
+        WorkerAssignment after =
+                new WorkerAssignment(createWorkers(workerCount), createReports(createWorkers(4), DEFAULTS), DEFAULTS);
+        for (int key = 0; key < 64; key++) {
+            assertThat(after.listViewOwners(key, _ -> true, 0)).isEqualTo(before.listViewOwners(key, _ -> true, 0));
+            for (Member worker : createWorkers(2)) {
+                assertThat(after.findGroup(worker).getShardOwner(key))
+                        .isEqualTo(before.findGroup(worker).getShardOwner(key));
+            }
+        }
+    }
+
+    private static WorkerAssignment createWarmAssignment(List<Member> workers, Settings settings) {
+        return new WorkerAssignment(workers, createReports(workers, settings), settings);
+    }
+
+    /** Returns the reports of workers that have long held their planned shards. */
+    private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, Settings settings) {
+        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), settings);
+        return new HashMap<>(Maps.toMap(
+                workers,
+                worker -> new WorkerStatuses.Report(
+                        new WorkerStatus(
+                                worker.incarnation(), planned.findGroup(worker).listPlannedSlots(worker), true),
+                        -ServingGroup.RAMP_PERIOD.toNanos())));
+    }
+
+    private static long countGroupViews(WorkerAssignment assignment, Member worker, long nowNanos) {
         List<Member> group = assignment.findGroup(worker).getMembers();
         return IntStream.range(0, 1000)
-                .mapToObj(key -> assignment.listViewOwners(key, _ -> true))
+                .mapToObj(key -> assignment.listViewOwners(key, _ -> true, nowNanos))
                 .filter(owners -> group.contains(owners.getFirst()))
                 .count();
     }

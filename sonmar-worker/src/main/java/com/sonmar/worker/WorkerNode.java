@@ -58,6 +58,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -66,6 +67,7 @@ import java.util.stream.IntStream;
 /** The worker role. It holds only what it can recompute from the log and the archive. */
 public final class WorkerNode implements RoleService {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration OWNERSHIP_INTERVAL = Duration.ofMillis(200);
     private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_LONG_FILL_COUNT =
@@ -90,6 +92,8 @@ public final class WorkerNode implements RoleService {
     private final SharedLogReader sharedLog;
     private final WorkerClient workers;
     private final FragmentCache cache;
+    private final WarmUp warmUp;
+    private final ShardOwnership ownership;
     private final ScanScheduler scheduler =
             new ScanScheduler(ScanScheduler.limitByHeap(Runtime.getRuntime().availableProcessors()));
     private final ScanResources resources;
@@ -97,7 +101,7 @@ public final class WorkerNode implements RoleService {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     private final ScanAdmission fillAdmission = new ScanAdmission(MAX_LONG_FILL_COUNT, FILL_QUEUE_TIMEOUT);
-    private volatile boolean isReady;
+    private volatile Set<Integer> ownedShards = Set.of();
 
     private WorkerNode(NodeContext context) {
         this.context = context;
@@ -129,13 +133,14 @@ public final class WorkerNode implements RoleService {
                 false);
 
         workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
+        ChangeReader changes = new ChangeReader(archive, tails, archiveReader, columnCache, locator);
         cache = new FragmentCache(
                 new StoreContext(
                         new TableSnapshots(
                                 archive,
                                 () -> context.metadata().getCatalogStore().getCached()),
                         reader,
-                        new ChangeReader(archive, tails, archiveReader, columnCache, locator),
+                        changes,
                         memory,
                         new RowScheduler(),
                         settings.get(IncrementalSettings.MAX_KEYED_ROWS),
@@ -147,8 +152,10 @@ public final class WorkerNode implements RoleService {
                 new WorkerPeers(workers, context.self(), resources.memory(), this::callCache),
                 this::scanHistory,
                 settings);
-        followers = new FollowerScheduler(
-                context, log, archive, tails, this::findOwnedShards, cache::findRequiredTailStart);
+        followers =
+                new FollowerScheduler(context, log, archive, tails, () -> ownedShards, cache::findRequiredTailStart);
+        warmUp = new WarmUp(context, log, tails, changes, cache);
+        ownership = new ShardOwnership(context.self(), this::setOwnedSlots, this::startWarmUp);
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
         meters.gauge("sonmar.query.spilled.bytes", resources.memory(), MemoryPool::getSpilledBytes);
@@ -180,6 +187,13 @@ public final class WorkerNode implements RoleService {
         node.registerWork(WorkerProtocol.POLL, node.scans::poll);
         node.registerWork(WorkerProtocol.COUNT_CHANGES, node::countChanges);
         node.registerWork(WorkerProtocol.ESTIMATE_ROWS, node::estimateRowCount);
+        node.registerWork(
+                WorkerProtocol.GET_WORKING_SET,
+                _ -> CompletableFuture.supplyAsync(node.warmUp::describeWorkingSet, node.threads));
+        node.registerWork(
+                WorkerProtocol.SEND_VIEWS,
+                transfer -> CompletableFuture.supplyAsync(() -> node.warmUp.sendViews(transfer), node.threads));
+        server.register(WorkerProtocol.GET_STATUS, _ -> CompletableFuture.completedFuture(node.ownership.getStatus()));
         server.register(WorkerProtocol.READ_BLOCKS, node.scans::readBlocks);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
         server.register(WorkerProtocol.PROBE_DEPENDENCIES, _ -> node.probes.answerPeer());
@@ -189,13 +203,21 @@ public final class WorkerNode implements RoleService {
                 "The isolation check", ISOLATION_CHECK_INTERVAL, node.isolation::updateIsolation));
         if (context.self().role() == Role.WORKER) {
             node.threads.execute(node.followers);
+            node.threads.execute(() -> Loops.repeatUntilInterrupted(
+                    "The update of the owned shards", OWNERSHIP_INTERVAL, node::updateOwnership));
         }
         return node;
     }
 
     @Override
     public boolean isReady() {
-        return isReady && !isolation.isIsolated();
+        return (context.self().role() != Role.WORKER || ownership.hasBeenWarm()) && !isolation.isIsolated();
+    }
+
+    /** The worker serves its shards and views until their new owners are warm. */
+    @Override
+    public boolean isDrained() {
+        return ownership.getStatus().shardSlots().isEmpty();
     }
 
     @Override
@@ -291,23 +313,36 @@ public final class WorkerNode implements RoleService {
     private void runMaintenance() {
         scans.cancelAbandonedScans();
         tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
-        if (context.self().role() == Role.WORKER) {
-            Set<Integer> ownedShards = findOwnedShards();
-            sharedLog.setOwnedShards(ownedShards);
-            cache.setOwnedShards(ownedShards);
-        }
-        isReady = true;
     }
 
-    private Set<Integer> findOwnedShards() {
-        List<Member> members = context.metadata().getMembership().getMembers(Role.WORKER);
-        if (members.isEmpty()) {
-            return Set.of();
-        }
-        ServingGroup group = new WorkerAssignment(members, context.settings()).findGroup(context.self());
+    private void updateOwnership() {
+        WorkerAssignment assignment = workers.getAssignment();
+        ServingGroup group = assignment.findGroup(context.self());
+        ownership.applyPlan(
+                new ShardOwnership.Plan(
+                        assignment.isRegistered(context.self()),
+                        group.getPlannedMembers(),
+                        Set.copyOf(group.listPlannedSlots(context.self())),
+                        group::isAtPlannedOwner),
+                System.nanoTime());
+    }
+
+    private void setOwnedSlots(Set<Integer> slots) {
+        ownedShards = listShards(slots);
+        sharedLog.setOwnedShards(ownedShards);
+        cache.setOwnedShards(ownedShards);
+    }
+
+    private Future<?> startWarmUp(Set<Integer> slots, List<Member> plannedMembers) {
+        List<Member> peers = workers.getAssignment().listCacheWorkers().stream()
+                .filter(peer -> !peer.equals(context.self()))
+                .toList();
+        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers));
+    }
+
+    private Set<Integer> listShards(Set<Integer> slots) {
         return IntStream.range(0, log.getShardCount())
-                .filter(shard ->
-                        group.getShardOwner(shard).name().equals(context.self().name()))
+                .filter(shard -> slots.contains(ServingGroup.getSlot(shard)))
                 .boxed()
                 .collect(Collectors.toSet());
     }

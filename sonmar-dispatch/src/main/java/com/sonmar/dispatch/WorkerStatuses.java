@@ -1,0 +1,97 @@
+package com.sonmar.dispatch;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.metadata.Member;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The last {@link WorkerStatus} of each serving worker, polled for as long as this node assigns work. Thread-safe. */
+final class WorkerStatuses {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** Statuses of this age may name a worker that has released its shards, so their users wait for new ones. */
+    private static final Duration MAX_AGE = Duration.ofSeconds(2);
+
+    private static final Duration MAX_WAIT = Duration.ofMillis(200);
+
+    private final Function<Member, CompletableFuture<WorkerStatus>> poller;
+    private final LongSupplier nanoClock;
+    private final Map<Member, CompletableFuture<?>> pollsByWorker = new HashMap<>();
+    private volatile Map<Member, Report> reports = Map.of();
+    private volatile long lastPollNanos;
+    private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
+
+    /** @param gainNanos when the worker was first seen with the newest of its shards */
+    record Report(WorkerStatus status, long gainNanos) {}
+
+    WorkerStatuses(Function<Member, CompletableFuture<WorkerStatus>> poller, LongSupplier nanoClock) {
+        this.poller = poller;
+        this.nanoClock = nanoClock;
+        lastPollNanos = nanoClock.getAsLong() - MAX_AGE.toNanos();
+    }
+
+    /**
+     * Returns the workers that hold something, as the same object until that changes. A worker that has left {@code members}, as in a
+     * drain, stays until it holds nothing or fails to reply.
+     */
+    Map<Member, Report> getReports(List<Member> members) {
+        if (nanoClock.getAsLong() - lastPollNanos >= POLL_INTERVAL.toNanos()) {
+            pollWorkers(members);
+        }
+        Futures.getResult(update);
+        return reports;
+    }
+
+    private synchronized void pollWorkers(List<Member> members) {
+        long ageNanos = nanoClock.getAsLong() - lastPollNanos;
+        if (ageNanos < POLL_INTERVAL.toNanos()) {
+            return;
+        }
+        pollsByWorker.values().removeIf(Future::isDone);
+        for (Member worker :
+                Stream.concat(members.stream(), reports.keySet().stream()).toList()) {
+            pollsByWorker.computeIfAbsent(
+                    worker,
+                    _ -> poller.apply(worker).whenComplete((status, failure) -> {
+                        if (failure == null) {
+                            recordStatus(worker, status.incarnation() == worker.incarnation() ? status : null);
+                        } else if (!members.contains(worker)) {
+                            recordStatus(worker, null);
+                        }
+                    }));
+        }
+        if (ageNanos >= MAX_AGE.toNanos()) {
+            update = CompletableFuture.allOf(pollsByWorker.values().toArray(CompletableFuture[]::new))
+                    .handle((_, _) -> true)
+                    .completeOnTimeout(false, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        lastPollNanos = nanoClock.getAsLong();
+    }
+
+    private synchronized void recordStatus(Member worker, @Nullable WorkerStatus status) {
+        Report previous = reports.get(worker);
+        Map<Member, Report> changed = new LinkedHashMap<>(reports);
+        if (status == null || status.isEmpty()) {
+            changed.remove(worker);
+        } else {
+            boolean hasGained =
+                    previous != null && !previous.status.shardSlots().containsAll(status.shardSlots());
+            changed.put(
+                    worker,
+                    new Report(status, previous == null || hasGained ? nanoClock.getAsLong() : previous.gainNanos));
+        }
+        if (!changed.equals(reports)) {
+            reports = changed;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package com.sonmar.worker;
+
+import com.google.common.collect.Maps;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.dispatch.ServingGroup;
+import com.sonmar.dispatch.WorkerProtocol;
+import com.sonmar.dispatch.WorkerProtocol.ViewTransfer;
+import com.sonmar.dispatch.WorkerProtocol.WorkingSet;
+import com.sonmar.incremental.FragmentCache;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.metadata.Member;
+import com.sonmar.node.NodeContext;
+import com.sonmar.rpc.RpcMethod;
+import com.sonmar.union.ChangeReader;
+import com.sonmar.union.tail.TailStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the other workers' working sets: it loads the same tails and rows for this worker's shards, and receives its views. */
+record WarmUp(NodeContext context, LogClient log, TailStore tails, ChangeReader changes, FragmentCache cache) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+    private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_CONCURRENT_LOAD_COUNT = 16;
+
+    /** The errors of an outage of the object store, the log or a load. */
+    private static final Set<SqlState> TRANSIENT_STATES =
+            Set.of(SqlState.IO_ERROR, SqlState.CANNOT_CONNECT_NOW, SqlState.SYSTEM_ERROR);
+
+    /** Returns the input of another worker's warm-up. */
+    WorkingSet describeWorkingSet() {
+        return new WorkingSet(
+                cache.describeRows(),
+                context.metadata().getCatalogStore().getCached().getTables().stream()
+                        .map(table -> table.definition().id())
+                        .filter(tails::isQueried)
+                        .toList());
+    }
+
+    int sendViews(ViewTransfer transfer) {
+        return cache.sendViews(
+                transfer.recipient(),
+                placementKey -> ServingGroup.findPlannedViewOwner(placementKey, transfer.plannedMembers())
+                        .equals(transfer.recipient()));
+    }
+
+    /** Waits through outages. It omits the workers that do not reply, and the tables that cannot be read for another reason. */
+    void loadShards(Set<Integer> shards, List<Member> plannedMembers, List<Member> peers) {
+        long startNanos = System.nanoTime();
+
+        Map<Member, WorkingSet> workingSets =
+                callPeers(peers, WorkerProtocol.GET_WORKING_SET, true, DESCRIPTION_TIMEOUT);
+        List<Runnable> loads = new ArrayList<>();
+        workingSets.values().stream()
+                .flatMap(workingSet -> workingSet.tailTableIds().stream())
+                .distinct()
+                .forEach(tableId -> loads.add(() -> loadTails(tableId, shards)));
+        workingSets
+                .values()
+                .forEach(workingSet ->
+                        workingSet.rows().forEach(rows -> loads.add(() -> cache.loadRows(rows, shards))));
+        try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_LOAD_COUNT)) {
+            loads.forEach(load -> tasks.submit(() -> runLoad(load)));
+            tasks.awaitCompletion();
+        }
+        // The views come last, so that their first steps are short.
+        int viewCount = callPeers(
+                        List.copyOf(workingSets.keySet()),
+                        WorkerProtocol.SEND_VIEWS,
+                        new ViewTransfer(context.self(), plannedMembers),
+                        TRANSFER_TIMEOUT)
+                .values()
+                .stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        LOGGER.info(
+                "This worker is warm for shards {} after {} ms, with {} checkpoints from {} workers",
+                new TreeSet<>(shards),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                viewCount,
+                workingSets.size());
+    }
+
+    private void loadTails(long tableId, Set<Integer> shards) {
+        context.metadata().getCatalogStore().getCached().findTable(tableId).ifPresent(table -> {
+            int usedShardCount = BucketRouter.getUsedShardCount(table.definition(), log.getShardCount());
+            changes.preloadTails(
+                    table,
+                    shards.stream().filter(shard -> shard < usedShardCount).toList(),
+                    Futures.getResult(log.runCutRound()).positions());
+        });
+    }
+
+    private static void runLoad(Runnable load) {
+        while (true) {
+            try {
+                load.run();
+                return;
+            } catch (SonmarException e) {
+                Futures.checkInterrupted();
+                if (!TRANSIENT_STATES.contains(e.getState())) {
+                    LOGGER.warn("The warm-up omits a table: {}", e.getMessage());
+                    return;
+                }
+                Futures.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    /** Returns the reply of each peer that has sent one within {@code timeout}. */
+    private <Q, R> Map<Member, R> callPeers(List<Member> peers, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        Map<Member, CompletableFuture<Optional<R>>> calls = Maps.toMap(
+                peers,
+                peer -> context.rpcClient()
+                        .call(peer.rpcAddress(), method, request, timeout)
+                        .thenApply(Optional::of)
+                        .exceptionally(failure -> {
+                            LOGGER.info("The warm-up omits worker {}: {}", peer.name(), failure.getMessage());
+                            return Optional.empty();
+                        }));
+        Map<Member, R> replies = new LinkedHashMap<>();
+        calls.forEach((peer, call) -> Futures.getResult(call).ifPresent(reply -> replies.put(peer, reply)));
+        return replies;
+    }
+}
