@@ -31,15 +31,24 @@ public final class WorkerAssignment {
 
     private final List<Member> workers;
     private final Map<Member, WorkerStatuses.Report> reports;
+    private final Predicate<Member> isResponsive;
     private final int groupCount;
     private final NavigableMap<Integer, ServingGroup> groupsByNumber = new TreeMap<>();
     private final List<Member> plannedWorkers;
     private final List<Member> servingWorkers;
     private final List<Member> scanOwners = new ArrayList<>();
 
-    /** @param workers in order of name; at least one */
-    WorkerAssignment(List<Member> workers, Map<Member, WorkerStatuses.Report> reports, Settings settings) {
+    /**
+     * @param workers in order of name; at least one
+     * @param isResponsive other workers get only the work for which no responsive one is warm
+     */
+    WorkerAssignment(
+            List<Member> workers,
+            Map<Member, WorkerStatuses.Report> reports,
+            Predicate<Member> isResponsive,
+            Settings settings) {
         this.workers = workers;
+        this.isResponsive = isResponsive;
         this.reports = reports;
         groupCount = settings.get(DispatchSettings.GROUP_COUNT);
         planGroups(workers, settings)
@@ -116,12 +125,15 @@ public final class WorkerAssignment {
     /** Returns the worker that scans a shard: one that follows its tails or, if none is available, a substitute. */
     Member findShardOwner(int shard, Predicate<Member> isAvailable) {
         Member owner = scanOwners.get(shard % ServingGroup.MAX_SIZE);
-        return isAvailable.test(owner) && findGroup(owner).holdsShard(owner, shard)
+        return isAvailable.test(owner)
+                        && isResponsive.test(owner)
+                        && findGroup(owner).holdsShard(owner, shard)
                 ? owner
                 : listShardOwners(shard).stream()
                         .filter(isAvailable)
                         .max(Comparator.comparing(
                                         (Member worker) -> findGroup(worker).holdsShard(worker, shard))
+                                .thenComparing(isResponsive::test)
                                 .thenComparing(owner::equals))
                         .orElseGet(() -> RendezvousHash.findOwner(shard, servingWorkers, isAvailable));
     }
@@ -171,10 +183,15 @@ public final class WorkerAssignment {
         return switch (split) {
             case Split.Tail(LogRange range) -> findShardOwner(range.shard(), isAvailable);
             case Split.File(ArchiveFile file, LogRange range) ->
-                range != null
-                        ? findShardOwner(range.shard(), isAvailable)
-                        : RendezvousHash.findOwner(file.path().hashCode(), workers, isAvailable);
+                range != null ? findShardOwner(range.shard(), isAvailable) : findFileOwner(file, isAvailable);
         };
+    }
+
+    private Member findFileOwner(ArchiveFile file, Predicate<Member> isAvailable) {
+        Member owner = RendezvousHash.findOwner(file.path().hashCode(), workers, isAvailable.and(isResponsive));
+        return isAvailable.test(owner)
+                ? owner
+                : RendezvousHash.findOwner(file.path().hashCode(), workers, isAvailable);
     }
 
     /** Returns the worker of a partition of an exchange. Consecutive numbers go to consecutive workers of the scan pool. */
@@ -190,6 +207,7 @@ public final class WorkerAssignment {
                 .filter(group -> group.isComplete(isAvailable))
                 .map(group -> group.findViewOwner(placementKey, _ -> true))
                 .sorted(Comparator.comparing((Member owner) -> !findGroup(owner).isWarm())
+                        .thenComparing(owner -> !findGroup(owner).isComplete(isResponsive))
                         .thenComparing(owner -> !findGroup(owner).hasRampedUp(placementKey, nowNanos))
                         .thenComparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
                 .toList();

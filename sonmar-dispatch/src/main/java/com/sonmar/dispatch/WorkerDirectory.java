@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerDirectory {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(300);
     private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Membership membership;
@@ -56,7 +57,7 @@ final class WorkerDirectory {
                         ? current.getPlannedWorkers()
                         : WorkerAssignment.listPlannedWorkers(workers, settings));
         if (current == null || !current.hasWorkers(workers) || !current.hasReports(reports)) {
-            current = new WorkerAssignment(workers, reports, settings);
+            current = new WorkerAssignment(workers, reports, this::isResponsive, settings);
             assignment = current;
         }
         return current;
@@ -68,6 +69,11 @@ final class WorkerDirectory {
 
     boolean isAvailable(Member worker) {
         return !suspects.containsWorker(worker);
+    }
+
+    /** Returns false long before a call to a paused worker times out. A busy one replies to other calls, and keeps its work. */
+    private boolean isResponsive(Member worker) {
+        return !statuses.isOverdue(worker, PAUSE_TIMEOUT) || hasRepliedWithin(worker, PAUSE_TIMEOUT);
     }
 
     void recordFailure(Member worker) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ final class WorkerStatuses {
     private final Function<Member, CompletableFuture<WorkerStatus>> poller;
     private final LongSupplier nanoClock;
     private final Map<Member, CompletableFuture<?>> pollsByWorker = new HashMap<>();
+    private final Map<Member, Long> unansweredSinceNanos = new ConcurrentHashMap<>();
     private volatile Map<Member, Report> reports = Map.of();
     private volatile long lastPollNanos;
     private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
@@ -52,30 +54,41 @@ final class WorkerStatuses {
         return reports;
     }
 
+    /** Returns whether {@code worker} has left a poll unanswered for {@code timeout}. */
+    boolean isOverdue(Member worker, Duration timeout) {
+        return unansweredSinceNanos.get(worker) instanceof Long sinceNanos
+                && nanoClock.getAsLong() - sinceNanos > timeout.toNanos();
+    }
+
     private synchronized void pollWorkers(List<Member> members) {
         long ageNanos = nanoClock.getAsLong() - lastPollNanos;
         if (ageNanos < POLL_INTERVAL.toNanos()) {
             return;
         }
         pollsByWorker.values().removeIf(Future::isDone);
-        for (Member worker :
-                Stream.concat(members.stream(), reports.keySet().stream()).toList()) {
-            pollsByWorker.computeIfAbsent(
-                    worker,
-                    _ -> poller.apply(worker).whenComplete((status, failure) -> {
-                        if (failure == null) {
-                            recordStatus(worker, status.incarnation() == worker.incarnation() ? status : null);
-                        } else if (!members.contains(worker)) {
-                            recordStatus(worker, null);
-                        }
-                    }));
-        }
+        List<Member> workers =
+                Stream.concat(members.stream(), reports.keySet().stream()).toList();
+        unansweredSinceNanos.keySet().retainAll(workers);
+        workers.forEach(
+                worker -> pollsByWorker.computeIfAbsent(worker, _ -> startPoll(worker, members.contains(worker))));
         if (ageNanos >= MAX_AGE.toNanos()) {
             update = CompletableFuture.allOf(pollsByWorker.values().toArray(CompletableFuture[]::new))
                     .handle((_, _) -> true)
                     .completeOnTimeout(false, MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         }
         lastPollNanos = nanoClock.getAsLong();
+    }
+
+    private CompletableFuture<?> startPoll(Member worker, boolean isMember) {
+        unansweredSinceNanos.putIfAbsent(worker, nanoClock.getAsLong());
+        return poller.apply(worker).whenComplete((status, failure) -> {
+            if (failure == null) {
+                unansweredSinceNanos.remove(worker);
+                recordStatus(worker, status.incarnation() == worker.incarnation() ? status : null);
+            } else if (!isMember) {
+                recordStatus(worker, null);
+            }
+        });
     }
 
     private synchronized void recordStatus(Member worker, @Nullable WorkerStatus status) {

@@ -98,7 +98,7 @@ class WorkerAssignmentTest {
         reports.remove(workers.getFirst());
         Member survivor = workers.get(2);
         long lateNanos = Duration.ofHours(1).toNanos();
-        assertThat(countGroupViews(new WorkerAssignment(remaining, reports, DEFAULTS), survivor, lateNanos))
+        assertThat(countGroupViews(new WorkerAssignment(remaining, reports, _ -> true, DEFAULTS), survivor, lateNanos))
                 .isZero();
         assertThat(countGroupViews(createWarmAssignment(remaining, DEFAULTS), survivor, lateNanos))
                 .isPositive();
@@ -110,7 +110,7 @@ class WorkerAssignmentTest {
         Member returned = workers.getFirst();
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.remove(returned);
-        WorkerAssignment cold = new WorkerAssignment(workers, reports, DEFAULTS);
+        WorkerAssignment cold = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
         assertThat(countGroupViews(cold, returned, Duration.ofHours(1).toNanos()))
                 .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
@@ -124,7 +124,7 @@ class WorkerAssignmentTest {
         Member returned = workers.getFirst();
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.computeIfPresent(returned, (_, report) -> new WorkerStatuses.Report(report.status(), 0));
-        WorkerAssignment warm = new WorkerAssignment(workers, reports, DEFAULTS);
+        WorkerAssignment warm = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
         long finalViewCount = countGroupViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
         long rampNanos = ServingGroup.RAMP_PERIOD.toNanos();
         assertThat(countGroupViews(warm, returned, rampNanos / 2))
@@ -132,13 +132,28 @@ class WorkerAssignmentTest {
         assertThat(countGroupViews(warm, returned, rampNanos)).isEqualTo(finalViewCount);
     }
 
+    @Test
+    void unresponsiveWorkerGetsNoViewsOrLookupsWhileAnotherIsWarm() {
+        List<Member> workers = createWorkers(4);
+        Member paused = workers.getFirst();
+        WorkerAssignment assignment = new WorkerAssignment(
+                workers, createReports(workers, DEFAULTS), worker -> !worker.equals(paused), DEFAULTS);
+        assertThat(countGroupViews(assignment, paused, 0)).isZero();
+        for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
+            assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(paused);
+        }
+        assertThat(assignment.assignSplits(createDailyFiles(64, 1000), List.of(), _ -> true))
+                .hasSize(3)
+                .doesNotContainKey(paused);
+    }
+
     /** The workers are first 4, and then 6 or 2, of which none has loaded anything yet. */
     @ParameterizedTest
     @ValueSource(ints = {6, 2})
     void formerOwnersServeUntilThePlannedOnesAreWarm(int workerCount) {
         WorkerAssignment before = createWarmAssignment(createWorkers(4), DEFAULTS);
-        WorkerAssignment after =
-                new WorkerAssignment(createWorkers(workerCount), createReports(createWorkers(4), DEFAULTS), DEFAULTS);
+        WorkerAssignment after = new WorkerAssignment(
+                createWorkers(workerCount), createReports(createWorkers(4), DEFAULTS), _ -> true, DEFAULTS);
         for (int key = 0; key < 64; key++) {
             assertThat(after.listViewOwners(key, _ -> true, 0)).isEqualTo(before.listViewOwners(key, _ -> true, 0));
             for (Member worker : createWorkers(2)) {
@@ -149,12 +164,12 @@ class WorkerAssignmentTest {
     }
 
     private static WorkerAssignment createWarmAssignment(List<Member> workers, Settings settings) {
-        return new WorkerAssignment(workers, createReports(workers, settings), settings);
+        return new WorkerAssignment(workers, createReports(workers, settings), _ -> true, settings);
     }
 
     /** Returns the reports of workers that have long held their planned shards. */
     private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, Settings settings) {
-        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), settings);
+        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, settings);
         return new HashMap<>(Maps.toMap(
                 workers,
                 worker -> new WorkerStatuses.Report(

@@ -1,0 +1,56 @@
+package com.sonmar.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WorkerStatusesTest {
+    private static final NodeAddress ADDRESS = new NodeAddress("localhost", 0);
+    private static final Member WORKER = new Member("worker", Role.WORKER, 1, "a", ADDRESS, ADDRESS);
+    private static final WorkerStatus WARM = new WorkerStatus(1, List.of(0, 1), true);
+    private static final Duration TIMEOUT = Duration.ofMillis(300);
+
+    private long nowNanos;
+    private CompletableFuture<WorkerStatus> reply = CompletableFuture.completedFuture(WARM);
+    private final WorkerStatuses statuses = new WorkerStatuses(_ -> reply, () -> nowNanos);
+
+    @Test
+    void drainingWorkerIsReportedUntilItStopsReplying() {
+        assertThat(pollWorkers(List.of(WORKER))).containsOnlyKeys(WORKER);
+        assertThat(pollWorkers(List.of())).containsOnlyKeys(WORKER);
+        reply = CompletableFuture.failedFuture(new IllegalStateException());
+        assertThat(pollWorkers(List.of(WORKER))).containsOnlyKeys(WORKER);
+        assertThat(pollWorkers(List.of())).isEmpty();
+    }
+
+    @Test
+    void replyOfALaterProcessEndsTheEarlierOnesReport() {
+        pollWorkers(List.of(WORKER));
+        reply = CompletableFuture.completedFuture(new WorkerStatus(2, WARM.shardSlots(), true));
+        assertThat(pollWorkers(List.of(WORKER))).isEmpty();
+    }
+
+    @Test
+    void pausedWorkerIsOverdueUntilItReplies() {
+        pollWorkers(List.of(WORKER));
+        reply = new CompletableFuture<>();
+        pollWorkers(List.of(WORKER));
+        assertThat(statuses.isOverdue(WORKER, TIMEOUT)).isFalse();
+        pollWorkers(List.of(WORKER));
+        assertThat(statuses.isOverdue(WORKER, TIMEOUT)).isTrue();
+        reply.complete(WARM);
+        assertThat(statuses.isOverdue(WORKER, TIMEOUT)).isFalse();
+    }
+
+    private Map<Member, WorkerStatuses.Report> pollWorkers(List<Member> members) {
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        return statuses.getReports(members);
+    }
+}
