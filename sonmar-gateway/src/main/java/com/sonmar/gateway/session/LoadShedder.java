@@ -9,7 +9,7 @@ import java.util.SequencedSet;
 
 /**
  * Refuses the excess of normally fast queries while the {@link OverloadDetector} reports an overload. The others start at once, as many
- * as end within a quarter of the overload's latency by Little's law. Slow queries wait in {@link QueryAdmission} instead. Thread-safe.
+ * as end within a quarter of the overload's latency by Little's law, or more while most of them end sooner. Slow queries wait in {@link QueryAdmission} instead. Thread-safe.
  */
 public final class LoadShedder {
     private static final long FAST_QUERY_NANOS = Duration.ofMillis(100).toNanos();
@@ -49,7 +49,9 @@ public final class LoadShedder {
             runningTickets.removeFirst();
         }
         if (detector.isOverloaded()
-                && runningTickets.size() >= MIN_RUNNING_COUNT + targetSeconds * detector.getAnswersPerSecond()) {
+                && runningTickets.size()
+                        >= (MIN_RUNNING_COUNT + targetSeconds * detector.getAnswersPerSecond())
+                                * detector.getLimitFactor()) {
             detector.recordRefusal();
             throw SqlState.INSUFFICIENT_RESOURCES.toException(
                     "the gateway is overloaded (%s) and runs %d queries already; retry later",

@@ -24,6 +24,8 @@ final class OverloadDetector {
     /** A rate this far above the normal one is the start of a load, whose views and code are cold. */
     private static final double MAX_SURGE_FACTOR = 30;
 
+    private static final int MAX_LIMIT_FACTOR = 1 << 10;
+
     private final long slowNanos;
     private final Queue<Double> normalRates = EvictingQueue.create(NORMAL_WINDOW_COUNT);
     private Window window;
@@ -33,11 +35,14 @@ final class OverloadDetector {
     private long congestedAnswerCount;
     private double answerRate;
     private boolean isOverloaded;
+    private int limitFactor = 1;
 
     private static final class Window {
         private final long startNanos;
         private int answerCount;
         private int slowCount;
+        private int fastCount;
+        private int timelyCount;
         private int refusalCount;
 
         Window(long startNanos) {
@@ -58,6 +63,8 @@ final class OverloadDetector {
     void recordAnswer(long latencyNanos) {
         window.answerCount++;
         window.slowCount += latencyNanos > slowNanos ? 1 : 0;
+        window.fastCount += latencyNanos < slowNanos / 4 ? 1 : 0;
+        window.timelyCount += latencyNanos < slowNanos / 2 ? 1 : 0;
     }
 
     void recordRefusal() {
@@ -66,6 +73,14 @@ final class OverloadDetector {
 
     boolean isOverloaded() {
         return isOverloaded;
+    }
+
+    /**
+     * Returns by how much the limit on running queries is raised. Little's law gives the mean latency, which a few queries that
+     * wait for a node can raise although the cluster is idle. So the limit doubles for as long as the median is low.
+     */
+    int getLimitFactor() {
+        return limitFactor;
     }
 
     double getAnswersPerSecond() {
@@ -80,6 +95,7 @@ final class OverloadDetector {
         }
         answerRate = window.answerCount / seconds;
         if (isOverloaded) {
+            adjustLimit();
             recoveredWindowCount = window.refusalCount > MIN_REFUSED_FRACTION * window.answerCount
                     ? (int) seconds - 1
                     : recoveredWindowCount + (int) seconds;
@@ -96,6 +112,14 @@ final class OverloadDetector {
         window = new Window(nowNanos);
     }
 
+    private void adjustLimit() {
+        if (window.refusalCount > 0 && 2 * window.fastCount > window.answerCount) {
+            limitFactor = Math.min(2 * limitFactor, MAX_LIMIT_FACTOR);
+        } else if (2 * window.timelyCount < window.answerCount) {
+            limitFactor = 1;
+        }
+    }
+
     /** The offered rate is a mean over the whole congestion, so the backlog of an outage does not raise it. */
     private void extendCongestion(double seconds, int pendingCount) {
         if (window.answerCount > 0) {
@@ -107,6 +131,7 @@ final class OverloadDetector {
                 / congestedSeconds
                 / Quantiles.median().compute(normalRates);
         recoveredWindowCount = 0;
+        limitFactor = 1;
         isOverloaded = slowWindowCount
                 >= (surgeFactor > MIN_SURGE_FACTOR && surgeFactor < MAX_SURGE_FACTOR
                         ? MIN_SURGE_WINDOW_COUNT

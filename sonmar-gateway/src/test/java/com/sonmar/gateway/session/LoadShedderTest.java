@@ -3,6 +3,8 @@ package com.sonmar.gateway.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
@@ -64,6 +66,32 @@ class LoadShedderTest {
         assertThat(runLoad(10, 3, CAPACITY).refusalCount).isPositive();
         runLoad(40, 3, CAPACITY);
         assertThat(backlog).hasSizeLessThan(400);
+    }
+
+    /** After a surge, the cluster is idle, but every fourth query waits 2 s for one node. */
+    @Test
+    void queriesThatWaitForANodeDoNotKeepTheOthersRefused() {
+        runLoad(30, 1, CAPACITY);
+        assertThat(runLoad(15, 5, CAPACITY).refusalCount).isPositive();
+        runLoad(1, 3, CAPACITY);
+        backlog.forEach(LoadShedder.Ticket::endQuery);
+        ListMultimap<Integer, LoadShedder.Ticket> ticketsByEndMillis = ArrayListMultimap.create();
+        int admittedCount = 0;
+        int lastRefusalMillis = 0;
+        for (int millis = 0; millis < 30_000; millis++) {
+            for (int index = 0; index < CAPACITY; index++) {
+                LoadShedder.Ticket ticket = shedder.new Ticket();
+                try {
+                    ticket.startQuery(PANEL_SHAPE);
+                    ticketsByEndMillis.put(millis + (++admittedCount % 4 == 0 ? 2000 : 5), ticket);
+                } catch (SonmarException _) {
+                    lastRefusalMillis = millis;
+                }
+            }
+            nowNanos += Duration.ofMillis(1).toNanos();
+            ticketsByEndMillis.removeAll(millis).forEach(ticket -> ticket.recordSuccess(PANEL_SHAPE));
+        }
+        assertThat(lastRefusalMillis).isLessThan(5000);
     }
 
     private Counts runLoad(int seconds, int arrivalRate, int capacity) {
