@@ -16,6 +16,7 @@ import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.LoadShedder;
@@ -138,7 +139,8 @@ public final class GatewayNode implements RoleService {
         sqlServer = PgwireServer.start(
                 context.getSqlAddress(),
                 GatewaySession.createFactory(services),
-                new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes),
+                new PgwireServer.Limits(
+                        settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes, User.ADMIN.name()),
                 new ClientSecurity(
                         ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null),
                         authenticator::findVerifier));

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** A server of the PostgreSQL protocol, version 3.0, with one virtual thread per connection. */
 public final class PgwireServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PgwireServer.class);
+    private static final int RESERVED_SESSION_COUNT = 16;
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final long CLIENT_CHECK_INTERVAL_MILLIS = 1000;
@@ -32,7 +33,7 @@ public final class PgwireServer implements AutoCloseable {
     private final SessionFactory sessionFactory;
     private final Limits limits;
     private final ClientSecurity security;
-    private final Semaphore sessionPermits;
+    private final AtomicInteger sessionCount = new AtomicInteger();
     private final SecureRandom random = new SecureRandom();
 
     private final Map<CancelKey, ConnectionCanceler> cancellations = new ConcurrentHashMap<>();
@@ -43,8 +44,12 @@ public final class PgwireServer implements AutoCloseable {
 
     private volatile Consumer<CancelKey> foreignCancelHandler = _ -> {};
 
-    /** The number of sessions, and the size of a message other than CopyData, above which the server refuses. */
-    public record Limits(int maxSessions, int maxMessageBytes) {}
+    /**
+     * The number of sessions, and the size of a message other than CopyData, above which the server refuses.
+     *
+     * @param superuser may open a few more sessions, for example to end those of others
+     */
+    public record Limits(int maxSessions, int maxMessageBytes, String superuser) {}
 
     /** What a CancelRequest must present. */
     public record CancelKey(int processId, int secret) {}
@@ -54,7 +59,7 @@ public final class PgwireServer implements AutoCloseable {
         this.listener = listener;
         this.sessionFactory = sessionFactory;
         this.limits = limits;
-        sessionPermits = new Semaphore(limits.maxSessions());
+
         timer.setRemoveOnCancelPolicy(true);
         var _ = timer.scheduleWithFixedDelay(
                 () -> sessionConnections.forEach(Connection::checkClient),
@@ -86,7 +91,7 @@ public final class PgwireServer implements AutoCloseable {
     }
 
     public int getSessionCount() {
-        return limits.maxSessions() - sessionPermits.availablePermits();
+        return sessionCount.get();
     }
 
     public List<SessionActivity> listSessions() {
@@ -160,7 +165,8 @@ public final class PgwireServer implements AutoCloseable {
             if (startup == null || listener.isClosed()) {
                 return;
             }
-            if (!sessionPermits.tryAcquire()) {
+            int limit = limits.maxSessions() + (startup.user().equals(limits.superuser()) ? RESERVED_SESSION_COUNT : 0);
+            if (sessionCount.getAndUpdate(count -> count < limit ? count + 1 : count) >= limit) {
                 connection.sendFatalError(SqlState.TOO_MANY_CONNECTIONS.toException(
                         "too many connections: the limit is %d", limits.maxSessions()));
                 return;
@@ -170,7 +176,7 @@ public final class PgwireServer implements AutoCloseable {
                 connection.runSession(sessionFactory, startup);
             } finally {
                 sessionConnections.remove(connection);
-                sessionPermits.release();
+                sessionCount.decrementAndGet();
             }
         } catch (IOException | ConnectionLostException e) {
             LOGGER.debug("The connection from {} ended", socket.getRemoteSocketAddress(), e);

@@ -39,7 +39,7 @@ class JdbcDriverTest {
         server = PgwireServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 (_, _, settings, client) -> new FakeSession(store, settings, client),
-                new PgwireServer.Limits(10, 1 << 20));
+                new PgwireServer.Limits(10, 1 << 20, "admin"));
         connection =
                 DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + server.getPort() + "/sonmar?user=sonmar");
     }

@@ -24,7 +24,7 @@ class MessageFlowTest {
         server = PgwireServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 (_, _, settings, peer) -> new FakeSession(store, settings, peer),
-                new PgwireServer.Limits(2, MAX_MESSAGE_BYTES));
+                new PgwireServer.Limits(2, MAX_MESSAGE_BYTES, "admin"));
         client = RawClient.connect(server.getPort());
     }
 
@@ -62,6 +62,15 @@ class MessageFlowTest {
                 RawClient third = new RawClient(server.getPort())) {
             third.sendUntyped(RawClient.VERSION_3_0, "user", "u", "");
             assertThat(third.readUntilReady()).containsExactly("E:53300", "EOF");
+        }
+    }
+
+    @Test
+    void admitsSuperuserBeyondLimit() throws IOException {
+        try (RawClient _ = RawClient.connect(server.getPort());
+                RawClient superuser = new RawClient(server.getPort())) {
+            superuser.sendUntyped(RawClient.VERSION_3_0, "user", "admin", "");
+            assertThat(superuser.readUntilReady()).endsWith("Z:I");
         }
     }
 
