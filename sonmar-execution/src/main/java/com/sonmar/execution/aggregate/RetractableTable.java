@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +82,8 @@ public final class RetractableTable {
     /** {@code reserver} receives the estimated size of the result before it is computed, and may throw. */
     public Batch getStates(LongConsumer reserver) {
         int[] groups = findNonemptyGroups();
-        reserver.accept(estimateBatchBytes(groups));
+        reserver.accept(
+                estimateBatchBytes(groups, sample -> table.selectStates(sample).getSizeInBytes()));
         return table.selectStates(groups);
     }
 
@@ -115,7 +117,14 @@ public final class RetractableTable {
         if (groups == null) {
             return Optional.empty();
         }
-        reserver.accept(estimateBatchBytes(groups));
+        // An original state can be far smaller and cheaper than the retractable one, as a sketch's registers are.
+        reserver.accept(estimateBatchBytes(
+                groups,
+                sample -> copyOriginalStates(sample).map(Batch::getSizeInBytes).orElse(0L)));
+        return copyOriginalStates(groups);
+    }
+
+    private Optional<Batch> copyOriginalStates(int[] groups) {
         List<Vector> columns = table.selectKeys(groups);
         int originalCount = aggregation.getOriginalAggregates().size();
         List<Integer> ambiguousKeys = aggregation.getAmbiguousKeys();
@@ -162,7 +171,7 @@ public final class RetractableTable {
     }
 
     /** States that are boxed in a batch are larger than in the table, so a sample is measured. */
-    private long estimateBatchBytes(int[] groups) {
+    private long estimateBatchBytes(int[] groups, ToLongFunction<int[]> sampleMeasurer) {
         long tableBytes = estimateTableBytes(groups);
         if (tableBytes < MIN_SAMPLED_BYTES) {
             return tableBytes;
@@ -171,7 +180,7 @@ public final class RetractableTable {
         int[] sample = IntStream.range(0, Math.ceilDiv(groups.length, stride))
                 .map(index -> groups[index * stride])
                 .toArray();
-        return table.selectStates(sample).getSizeInBytes() / sample.length * groups.length;
+        return sampleMeasurer.applyAsLong(sample) / sample.length * groups.length;
     }
 
     private long estimateTableBytes(int[] groups) {
