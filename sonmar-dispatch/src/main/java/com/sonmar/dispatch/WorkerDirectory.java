@@ -10,6 +10,7 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +18,20 @@ import org.jspecify.annotations.Nullable;
 final class WorkerDirectory {
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PAUSE_TIMEOUT = Duration.ofMillis(300);
     private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Membership membership;
     private final Settings settings;
     private final Duration timeout;
-    private final SlowStart slowStart = new SlowStart(System::nanoTime);
+    private final WorkerStatuses statuses;
     private volatile @Nullable WorkerAssignment assignment;
     private final SuspectedWorkers suspects;
     private final Cache<Member, Long> recentRepliers =
             Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
-    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe) {
+    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe, WorkerStatuses statuses) {
+        this.statuses = statuses;
         suspects = new SuspectedWorkers(PROBE_INTERVAL, probe);
         this.membership = membership;
         this.settings = settings;
@@ -49,9 +52,12 @@ final class WorkerDirectory {
             workers = membership.getMembers(Role.WORKER);
         }
         WorkerAssignment current = assignment;
-        if (current == null || !current.hasWorkers(workers)) {
-            slowStart.updateWorkers(workers, settings.get(DispatchSettings.GROUP_COUNT));
-            current = new WorkerAssignment(workers, settings, slowStart);
+        Map<Member, WorkerStatuses.Report> reports = statuses.getReports(
+                current != null && current.hasWorkers(workers)
+                        ? current.getPlannedWorkers()
+                        : WorkerAssignment.listPlannedWorkers(workers, settings));
+        if (current == null || !current.hasWorkers(workers) || !current.hasReports(reports)) {
+            current = new WorkerAssignment(workers, reports, this::isResponsive, settings);
             assignment = current;
         }
         return current;
@@ -63,6 +69,11 @@ final class WorkerDirectory {
 
     boolean isAvailable(Member worker) {
         return !suspects.containsWorker(worker);
+    }
+
+    /** Returns false long before a call to a paused worker times out. A busy one replies to other calls, and keeps its work. */
+    private boolean isResponsive(Member worker) {
+        return !statuses.isOverdue(worker, PAUSE_TIMEOUT) || hasRepliedWithin(worker, PAUSE_TIMEOUT);
     }
 
     void recordFailure(Member worker) {
