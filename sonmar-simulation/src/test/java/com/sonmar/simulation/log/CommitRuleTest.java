@@ -1,59 +1,30 @@
 package com.sonmar.simulation.log;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import com.google.common.base.Splitter;
 import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.log.protocol.Proposal;
 import com.sonmar.logserver.replication.Leader;
 import com.sonmar.logserver.replication.Shard;
 import com.sonmar.logserver.staging.StagingLeader;
-import com.sonmar.simulation.agent.MethodReplacement;
-import com.sonmar.simulation.environment.Seeds;
+import com.sonmar.simulation.environment.SafetyRule;
+import com.sonmar.simulation.environment.SafetyRule.Simulation;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Removes one rule of the commit protocol at a time, and requires the log's simulation to notice. The numbers are the journal's. */
 class CommitRuleTest {
-    private static final int MAX_SEED_COUNT = 3000;
+    private static final Simulation LOG = new Simulation(LogSimulation::runSeed, 3000);
 
-    /**
-     * @param method the class, relative to {@code com.sonmar}, and the method that implements the rule
-     * @param replacement the method's body without the rule, as in {@link MethodReplacement#install}
-     * @param expectedViolation a pattern in the message of the checker
-     */
-    record Rule(String name, String method, Function<Object[], Object> replacement, String expectedViolation) {
-        /** Throws only the expected violation. Without the rule, a seed may also end at one of the product's own assertions. */
-        boolean runSeed(long seed) {
-            Throwable failure = catchThrowable(() -> LogSimulation.runSeed(seed));
-            if (failure != null
-                    && Pattern.compile(expectedViolation)
-                            .matcher(failure.toString())
-                            .find()) {
-                throw new AssertionError(failure.getMessage(), failure);
-            }
-            return true;
-        }
-
-        @Override
-        public String toString() {
-            return name;
-        }
-    }
-
-    static Stream<Rule> listRules() {
-        return Stream.of(
-                new Rule(
+    static Stream<SafetyRule> listRules() {
+        return SafetyRule.selectRules(
+                new SafetyRule(
                         "1: only a part that two replicas have is staged",
+                        LOG,
                         "logserver.staging.StagingLeader#stagePart",
                         arguments -> {
                             Leader leader = ((StagingLeader) arguments[0]).leader();
@@ -61,25 +32,29 @@ class CommitRuleTest {
                             return CompletableFuture.completedFuture(leader.getAppendedEnd() - 1);
                         },
                         "every untrimmed position is readable"),
-                new Rule(
+                new SafetyRule(
                         "2: a cut is a committed record",
+                        LOG,
                         "logserver.commit.RecordWriter#getCommittedCut",
                         arguments -> ((Deque<?>) readField(arguments[0], "cuts")).getLast(),
                         "fresh and monotonic|no cut splits"),
-                new Rule(
+                new SafetyRule(
                         "2: a follower confirms a cut",
+                        LOG,
                         "log.client.CutRoundRunner$Round#isConfirmed",
                         _ -> true,
                         "fresh and monotonic"),
-                new Rule(
+                new SafetyRule(
                         "2: nodes index only committed records",
+                        LOG,
                         "logserver.commit.RecordReader#getCommittedEnd",
                         arguments -> ((Shard<?>) arguments[1]).findLeader() instanceof Leader leader
                                 ? leader.getAppendedEnd()
                                 : 0L,
                         "violation of P"),
-                new Rule(
+                new SafetyRule(
                         "2: parts get their positions in the listed order",
+                        LOG,
                         "log.protocol.CommitRecord#parts",
                         arguments -> ((List<?>) readField(arguments[0], "parts"))
                                 .stream()
@@ -88,83 +63,99 @@ class CommitRuleTest {
                                                 part -> part.staged().index()))
                                         .toList(),
                         "whole and in order"),
-                new Rule(
+                new SafetyRule(
                         "3: a reply waits for its record",
+                        LOG,
                         "logserver.commit.RecordWriter#awaitCommit",
                         _ -> CompletableFuture.completedFuture(null),
                         "no acknowledged write is lost"),
-                new Rule(
+                new SafetyRule(
                         "3: a duplicate's reply waits for the original's record",
+                        LOG,
                         "logserver.commit.CommitValidator#dependsOnRecords",
                         _ -> false,
                         "fresh and monotonic"),
-                new Rule(
+                new SafetyRule(
                         "4: the leader detects a write ID",
+                        LOG,
                         "logserver.commit.ProducerTable#isCommitted",
                         _ -> false,
                         "no write is duplicated"),
-                new Rule(
+                new SafetyRule(
                         "4: the leader detects a recent key",
+                        LOG,
                         "logserver.commit.RecordWriter#findRecentOutcome",
                         _ -> null,
                         "each key commits once"),
-                new Rule(
+                new SafetyRule(
                         "4: the leader detects a key in a run",
+                        LOG,
                         "logserver.replication.KeyRunReader#listCandidateRuns",
                         _ -> List.of(),
                         "each key commits once"),
-                new Rule(
+                new SafetyRule(
                         "4: a refusal holds for a delayed attempt",
+                        LOG,
                         "logserver.commit.CommitValidator#findEarlierRefusal",
                         _ -> null,
                         "no refused write is logged"),
-                new Rule(
+                new SafetyRule(
                         "5: a condition fails after a write of its key",
+                        LOG,
                         "logserver.commit.ConflictWindow$Generation#hasWrite",
                         _ -> false,
                         "no condition misses"),
-                new Rule(
+                new SafetyRule(
                         "5: omitted hashes conflict",
+                        LOG,
                         "logserver.commit.ConflictWindow#hasUnknownKeys",
                         _ -> false,
                         "no condition misses"),
-                new Rule(
+                new SafetyRule(
                         "5: the history before a failover conflicts",
+                        LOG,
                         "logserver.commit.ConflictWindow#precedesWindow",
                         _ -> false,
                         "no condition misses"),
-                new Rule(
+                new SafetyRule(
                         "6: a stale content version is refused",
+                        LOG,
                         "logserver.commit.CommitValidator#hasStaleVersion",
                         _ -> false,
                         "no stale write follows"),
-                new Rule(
+                new SafetyRule(
                         "6: a part has the version of its commit's barrier",
+                        LOG,
                         "logserver.commit.RecordWriter#getPartVersion",
                         arguments -> ((Proposal) arguments[0]).contentVersion(),
                         "no stale write follows"),
-                new Rule(
+                new SafetyRule(
                         "8: a part below the floor is refused",
+                        LOG,
                         "logserver.commit.CommitValidator#isExpired",
                         _ -> false,
                         "every untrimmed position is readable"),
-                new Rule(
+                new SafetyRule(
                         "8: a trim waits until its floor is indexed",
+                        LOG,
                         "logserver.staging.PartTrimmer#getIndexedFloor",
                         arguments -> readField(arguments[0], "targetFloor"),
                         "every untrimmed position is readable"),
-                new Rule(
+                new SafetyRule(
                         "8: a trim keeps the parts of untrimmed positions",
+                        LOG,
                         "logserver.storage.PositionMap#findMinIndex",
                         _ -> Long.MAX_VALUE,
                         "every untrimmed position is readable"),
-                new Rule(
+                new SafetyRule(
                         "10: a register is a compare-and-set",
+                        LOG,
                         "logserver.commit.CommitValidator#isStale",
                         _ -> false,
                         "registers change with"),
-                new Rule(
+                new SafetyRule(
                         "10: a checkpoint repeats the registers",
+                        LOG,
                         "logserver.commit.RecordTrimmer#listRepeatedRegisters",
                         _ -> List.of(),
                         "registers change with"));
@@ -172,13 +163,8 @@ class CommitRuleTest {
 
     @ParameterizedTest
     @MethodSource("listRules")
-    void simulationFailsWithoutTheRule(Rule rule) throws ClassNotFoundException {
-        List<String> names = Splitter.on('#').splitToList(rule.method());
-        try (var _ = MethodReplacement.install(
-                Class.forName("com.sonmar." + names.getFirst()), names.getLast(), rule.replacement())) {
-            assertThatThrownBy(() -> Seeds.runSeeds(0, MAX_SEED_COUNT, rule::runSeed))
-                    .hasMessageFindingMatch(rule.expectedViolation());
-        }
+    void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
+        rule.assertViolationWithoutRule();
     }
 
     private static Object readField(Object object, String name) {

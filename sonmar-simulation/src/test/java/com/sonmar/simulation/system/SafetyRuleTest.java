@@ -1,13 +1,9 @@
 package com.sonmar.simulation.system;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-
-import com.google.common.base.Splitter;
 import com.sonmar.log.CutPositions;
 import com.sonmar.logserver.replication.PeerProtocol;
-import com.sonmar.simulation.agent.MethodReplacement;
-import com.sonmar.simulation.environment.Seeds;
+import com.sonmar.simulation.environment.SafetyRule;
+import com.sonmar.simulation.environment.SafetyRule.Simulation;
 import com.sonmar.simulation.log.LateAcknowledgementTest;
 import com.sonmar.simulation.log.LogSimulation;
 import java.util.ArrayList;
@@ -15,9 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,46 +18,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Removes one safety rule at a time from the production code, and requires a simulation to notice. */
 class SafetyRuleTest {
-    private static final int MAX_LOG_SEED_COUNT = 5000;
-    private static final int MAX_SYSTEM_SEED_COUNT = 200;
-    private static final LongFunction<?> LOG = LogSimulation::runSeed;
-    private static final LongFunction<?> SYSTEM = SystemSimulation::runSeed;
-
-    /**
-     * @param method the class, relative to {@code com.sonmar}, and the method that implements the rule
-     * @param replacement the method's body without the rule, as in {@link MethodReplacement#install}
-     * @param expectedViolation a pattern in the message of the checker
-     */
-    record SafetyRule(
-            String name,
-            LongFunction<?> simulation,
-            String method,
-            Function<Object[], Object> replacement,
-            String expectedViolation) {
-        int getSeedCount() {
-            return simulation == LOG ? MAX_LOG_SEED_COUNT : simulation == SYSTEM ? MAX_SYSTEM_SEED_COUNT : 1;
-        }
-
-        /** Throws only the expected violation. Without the rule, a seed may also end at one of the product's own assertions. */
-        boolean runSeed(long seed) {
-            Throwable failure = catchThrowable(() -> simulation.apply(seed));
-            if (failure != null
-                    && Pattern.compile(expectedViolation)
-                            .matcher(failure.toString())
-                            .find()) {
-                throw new AssertionError(failure.getMessage(), failure);
-            }
-            return true;
-        }
-
-        @Override
-        public String toString() {
-            return name;
-        }
-    }
+    private static final Simulation LOG = new Simulation(LogSimulation::runSeed, 5000);
+    private static final Simulation SYSTEM = new Simulation(SystemSimulation::runSeed, 200);
 
     static Stream<SafetyRule> listRules() {
-        return Stream.of(
+        return SafetyRule.selectRules(
                 new SafetyRule(
                         "a seal waits for a holder of every acknowledged entry",
                         LOG,
@@ -184,12 +142,7 @@ class SafetyRuleTest {
     @ParameterizedTest
     @MethodSource("listRules")
     void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
-        List<String> names = Splitter.on('#').splitToList(rule.method());
-        try (var _ = MethodReplacement.install(
-                Class.forName("com.sonmar." + names.getFirst()), names.getLast(), rule.replacement())) {
-            assertThatThrownBy(() -> Seeds.runSeeds(0, rule.getSeedCount(), rule::runSeed))
-                    .hasMessageFindingMatch(rule.expectedViolation());
-        }
+        rule.assertViolationWithoutRule();
     }
 
     /** Returns the end of a tiering round that reads only the first shard with new entries. */
@@ -205,10 +158,12 @@ class SafetyRuleTest {
     }
 
     /** For an interleaving that is too rare under random faults. */
-    private static LongFunction<?> toSimulation(Consumer<SystemScenarioTest> scenario) {
-        return _ -> {
-            scenario.accept(new SystemScenarioTest());
-            return true;
-        };
+    private static Simulation toSimulation(Consumer<SystemScenarioTest> scenario) {
+        return new Simulation(
+                _ -> {
+                    scenario.accept(new SystemScenarioTest());
+                    return true;
+                },
+                1);
     }
 }
