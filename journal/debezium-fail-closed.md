@@ -48,3 +48,18 @@ is idempotent, and too early is harmless: a late read writes its row again.
 
 A repeated snapshot of a table that was emptied has no event. The check refuses the modes that repeat snapshots by themselves, and the source stops if its own snapshot was unfinished. After a reset of
 the connector's offsets, or a crash during another table's snapshot, the topic is identical to that of a restart.
+
+Two fixes look possible, and neither was built. Debezium can report each table's scan to a notification topic, but every user would need that topic, and its records have no LSN to order them by. A probe of the
+database for one of the copy's keys needs the `SELECT` privilege, and cannot tell a lost delete from one that is on its way while the database is idle.
+
+## Checked with real processes
+
+PostgreSQL 15, Kafka Connect 4.3 and Debezium 3.7, one run, with every row compared after each step. The table was equal each time, with no `error`.
+
+1. `CREATE` was refused until the table had `REPLICA IDENTITY FULL`.
+2. Connect was killed after 20,136 of 300,000 reads, and all but 66,667 rows were deleted before its restart.
+3. Three writers changed 300 keys during a filtered blocking snapshot, a growth from 2 to 3 partitions, another kill, and a filtered incremental snapshot.
+4. The offsets were reset, and a seventh of the rows deleted meanwhile.
+
+A probe of array types also showed that `event.converting.failure.handling.mode=fail` stops the connector at a `numeric[]` with a NaN, and that a column declared with one dimension can hold
+more. Debezium sends `[null, null]` for such an `integer[]`, and `"[Ljava.lang.String;@69aa04b6"` for each row of a `text[]`. The catalog cannot show that, so the decoder rejects both forms.

@@ -1,6 +1,8 @@
 # The Kafka source and the producer
 
-## Problem
+The batch protocol below was replaced by [one commit](kafka-atomic-batches.md).
+
+##  Problem
 
 A batch of records spans shards that commit independently, and its offsets are one more write. A gateway can die between any
 two of these, stay down for a weekend, or wake from a pause after another has taken over.
