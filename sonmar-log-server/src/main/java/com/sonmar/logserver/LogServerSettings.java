@@ -52,6 +52,7 @@ public final class LogServerSettings {
     private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final long MAX_RUN_HEAP_BYTES = 2 << 20;
     private static final long MAX_BYTES_PER_HASH = 64;
+    private static final long MAX_CONFLICT_HASH_COUNT = 4 << 20;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private LogServerSettings() {}
@@ -79,13 +80,13 @@ public final class LogServerSettings {
         return HEAP_BYTES / 16;
     }
 
-    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes an eighth. */
+    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes up to an eighth. */
     static ReplicationOptions getReplicationOptions(Settings settings) {
         return new ReplicationOptions(
                 settings.get(FAILURE_TIMEOUT),
                 settings.get(REBALANCE_DELAY),
                 settings.get(STAGING_TIMEOUT),
                 new KeyOptions(settings.get(IDEMPOTENCY_RETENTION), MAX_RUN_HEAP_BYTES, HEAP_BYTES / 2),
-                HEAP_BYTES / 8 / MAX_BYTES_PER_HASH);
+                Math.min(MAX_CONFLICT_HASH_COUNT, HEAP_BYTES / 8 / MAX_BYTES_PER_HASH));
     }
 }

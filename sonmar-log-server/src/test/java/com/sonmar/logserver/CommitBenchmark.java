@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -91,12 +92,9 @@ class CommitBenchmark {
         List<Thread> threads = IntStream.range(0, CLIENT_COUNT)
                 .mapToObj(index -> Thread.ofPlatform().start(() -> sendCommits(writers.get(index), index, startNanos)))
                 .toList();
-        runCutRounds(reader, startNanos);
+        runCutRounds(reader, () -> System.nanoTime() < startNanos);
         Duration startCpuTime = getCpuTime();
-        long[] roundNanos = runCutRounds(reader, startNanos + SECONDS * SECOND_NANOS);
-        for (Thread thread : threads) {
-            thread.join();
-        }
+        long[] roundNanos = runCutRounds(reader, () -> threads.stream().anyMatch(Thread::isAlive));
         permits.acquire(MAX_PENDING_COUNT);
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         System.out.printf(
@@ -109,10 +107,10 @@ class CommitBenchmark {
     }
 
     /** Starts a round each millisecond, and a trim each 10 s. */
-    private long[] runCutRounds(LogClient reader, long endNanos) {
+    private long[] runCutRounds(LogClient reader, BooleanSupplier isRunning) {
         LongStream.Builder durations = LongStream.builder();
         List<CompletableFuture<Void>> rounds = new ArrayList<>();
-        for (long dueNanos = System.nanoTime(); dueNanos < endNanos; dueNanos += SECOND_NANOS / 1000) {
+        for (long dueNanos = System.nanoTime(); isRunning.getAsBoolean(); dueNanos += SECOND_NANOS / 1000) {
             LockSupport.parkNanos(dueNanos - System.nanoTime());
             long roundStartNanos = dueNanos;
             rounds.add(reader.runCutRound().thenAccept(round -> {

@@ -9,13 +9,17 @@ import java.util.Map;
 
 /**
  * The keys that a leader's latest commits have written, uncommitted ones included. A commit is identified by the sum of its positions.
- * A write only adds its array of hashes. The first condition that has to examine that array moves it into a hash table.
+ * A write only adds its array of hashes. Conditions move the arrays that they have to examine into hash tables, a few at a time,
+ * and scan the rest.
  */
 final class ConflictWindow {
     private static final int WRITE_OVERHEAD_HASHES = 1;
 
     /** Bounds the pause of a hash table's growth. */
-    private static final int MAX_GENERATION_HASH_COUNT = 1 << 16;
+    private static final int MAX_GENERATION_HASH_COUNT = 1 << 18;
+
+    /** Bounds the pause of the first condition after many unconditional writes. */
+    private static final int MAX_INDEXED_HASH_COUNT = 1 << 10;
 
     private final Map<Long, TableWrites> writesByTable = new HashMap<>();
 
@@ -49,18 +53,25 @@ final class ConflictWindow {
         }
 
         boolean hasWrite(long[] keyHashes, long sincePositionSum) {
-            while (!unindexedWrites.isEmpty() && unindexedWrites.getLast().positionSum() > sincePositionSum) {
+            for (int indexedCount = 0; indexedCount < MAX_INDEXED_HASH_COUNT && hasUnindexedWrite(sincePositionSum); ) {
                 Write write = unindexedWrites.removeLast();
-                for (long hash : write.keyHashes()) {
-                    positionSumsByHash.raiseValue(hash, write.positionSum());
-                }
+                indexedCount += write.keyHashes().length;
+                positionSumsByHash.raiseValues(write.keyHashes(), write.positionSum());
             }
-            for (long hash : keyHashes) {
-                if (positionSumsByHash.getValue(hash) > sincePositionSum) {
-                    return true;
-                }
-            }
-            return false;
+            return positionSumsByHash.hasHigherValue(keyHashes, sincePositionSum)
+                    || (hasUnindexedWrite(sincePositionSum) && scanUnindexedWrites(keyHashes, sincePositionSum));
+        }
+
+        private boolean hasUnindexedWrite(long sincePositionSum) {
+            return !unindexedWrites.isEmpty() && unindexedWrites.getLast().positionSum() > sincePositionSum;
+        }
+
+        private boolean scanUnindexedWrites(long[] keyHashes, long sincePositionSum) {
+            MaxValueTable readHashes = new MaxValueTable();
+            readHashes.raiseValues(keyHashes, 1);
+            return unindexedWrites.reversed().stream()
+                    .takeWhile(write -> write.positionSum() > sincePositionSum)
+                    .anyMatch(write -> readHashes.hasHigherValue(write.keyHashes(), 0));
         }
     }
 

@@ -10,12 +10,23 @@ final class MaxValueTable {
 
     private int keyCount;
 
-    long getValue(long key) {
-        return slots[findOffset(key) + 1];
+    boolean hasHigherValue(long[] keys, long value) {
+        for (long key : keys) {
+            if (slots[findOffset(key) + 1] > value) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** {@code value} is positive. */
-    void raiseValue(long key, long value) {
+    void raiseValues(long[] keys, long value) {
+        for (long key : keys) {
+            raiseValue(key, value);
+        }
+    }
+
+    private void raiseValue(long key, long value) {
         int offset = findOffset(key);
         keyCount += slots[offset + 1] == 0 ? 1 : 0;
         slots[offset] = key;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyRunWriter {
     /** Clients' appends share the WAL's queue, and wait for at most this many of a shard's blocks. */
-    private static final int MAX_UNCOMMITTED_BLOCK_COUNT = 16;
+    private static final int MAX_UNCOMMITTED_BLOCK_COUNT = 64;
 
     private static final Duration MAX_CLOCK_INTERVAL = Duration.ofMinutes(1);
 

@@ -2,10 +2,15 @@ package com.sonmar.logserver.storage;
 
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.log.protocol.CommitRecordCodec;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.logserver.wal.ReplayTarget;
 import com.sonmar.logserver.wal.StateBuilder;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -22,13 +27,21 @@ record HistorySummary(Map<Long, Long> barrierVersionsByPosition, byte[] sequence
 
         private final WriteHistory history = new WriteHistory();
 
+        /** They are decoded only for the summary, off the event loop. */
+        private final NavigableMap<Long, byte[]> keyedCommitRecords = new TreeMap<>();
+
         @Override
         public void addEntry(long position, byte[] entry) {
-            history.addEntry(position, entry, 0);
+            if (EntryCodec.decodeHeader(entry).kind() != EntryHeader.Kind.COMMIT) {
+                history.addEntry(position, entry, 0);
+            } else if (CommitRecordCodec.hasOutcomes(entry)) {
+                keyedCommitRecords.put(position, entry);
+            }
         }
 
         @Override
         public byte[] encodeState() {
+            decodeCommitRecords();
             return MessageCodec.encode(new HistorySummary(
                     history.getBarrierVersionsByPosition(),
                     encodeRecords(history.streamSequenceRecords(Long.MAX_VALUE)),
@@ -41,7 +54,13 @@ record HistorySummary(Map<Long, Long> barrierVersionsByPosition, byte[] sequence
 
         @Override
         public byte[] encodeKeys() {
+            decodeCommitRecords();
             return encodeRecords(history.getKeyedRecords().streamRecords(Long.MAX_VALUE));
+        }
+
+        private void decodeCommitRecords() {
+            keyedCommitRecords.forEach((position, entry) -> history.addEntry(position, entry, 0));
+            keyedCommitRecords.clear();
         }
 
         private static byte[] encodeRecords(Stream<WriteRecord> records) {

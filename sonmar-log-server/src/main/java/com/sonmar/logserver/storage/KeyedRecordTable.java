@@ -1,5 +1,6 @@
 package com.sonmar.logserver.storage;
 
+import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.WriteId;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -17,13 +18,14 @@ public final class KeyedRecordTable {
     private static final int STORED_NANOS = 4;
     private static final int FIELD_COUNT = 5;
     private static final int MIN_CAPACITY = 8;
+    private static final int MAX_IDLE_CAPACITY = 1 << 16;
     /** The fields, the reference to a registration and the hash slots of one record, with unused capacity. */
-    public static final int RECORD_BYTES = 64;
+    public static final int RECORD_BYTES = 72;
 
     private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
     private byte[][] registrations = new byte[MIN_CAPACITY][];
-    /** Open addressing with linear probing; each slot is a record's index plus 1, or 0. */
-    private int[] slots = new int[2 * MIN_CAPACITY];
+    /** Open addressing with linear probing. A slot is 0, or 32 bits of an ID above its record's index plus 1, so a probe reads no record. */
+    private long[] slots = new long[2 * MIN_CAPACITY];
 
     private int recordCount;
     private long registrationBytes;
@@ -31,7 +33,7 @@ public final class KeyedRecordTable {
 
     @Nullable
     WriteRecord findRecord(WriteId.Keyed id) {
-        int index = slots[findSlot(id.highBits(), id.lowBits())] - 1;
+        int index = (int) slots[findSlot(id.highBits(), id.lowBits())] - 1;
         return index < 0 ? null : getRecord(index);
     }
 
@@ -41,13 +43,13 @@ public final class KeyedRecordTable {
             return;
         }
         if (recordCount == registrations.length) {
-            resize();
+            resize(recordCount + recordCount / 2);
         }
         int slot = findSlot(id.highBits(), id.lowBits());
-        int index = slots[slot] - 1;
+        int index = (int) slots[slot] - 1;
         if (index < 0) {
             index = recordCount++;
-            slots[slot] = recordCount;
+            slots[slot] = toSlot(id.highBits(), index);
         } else if (getField(index, POSITION) >= record.position()) {
             return;
         } else {
@@ -115,29 +117,41 @@ public final class KeyedRecordTable {
         }
         if (retainedCount < recordCount) {
             Arrays.fill(registrations, retainedCount, recordCount, null);
+            // The table usually fills again, so it shrinks only to the size that it had reached.
+            int capacity = Math.min(registrations.length, recordCount + recordCount / 2);
             recordCount = retainedCount;
-            resize();
+            resize(Math.max(
+                    MIN_CAPACITY, Math.min(capacity, Math.max(MAX_IDLE_CAPACITY, retainedCount + retainedCount / 2))));
         }
     }
 
-    private void resize() {
-        int capacity = Math.max(MIN_CAPACITY, recordCount + recordCount / 2);
+    private void resize(int capacity) {
         fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
         registrations = Arrays.copyOf(registrations, capacity);
-        slots = new int[2 * capacity];
+        slots = new long[2 * capacity];
         for (int index = 0; index < recordCount; index++) {
-            slots[findSlot(getField(index, HIGH_BITS), getField(index, LOW_BITS))] = index + 1;
+            slots[findSlot(getField(index, HIGH_BITS), getField(index, LOW_BITS))] =
+                    toSlot(getField(index, HIGH_BITS), index);
         }
+    }
+
+    private static long toSlot(long highBits, int index) {
+        return highBits << Integer.SIZE | (index + 1);
     }
 
     private int findSlot(long highBits, long lowBits) {
         int slot = Math.floorMod(lowBits, slots.length);
-        while (slots[slot] != 0
-                && (getField(slots[slot] - 1, HIGH_BITS) != highBits
-                        || getField(slots[slot] - 1, LOW_BITS) != lowBits)) {
-            slot = (slot + 1) % slots.length;
+        while (slots[slot] != 0 && !hasId(slots[slot], highBits, lowBits)) {
+            slot = slot + 1 == slots.length ? 0 : slot + 1;
         }
         return slot;
+    }
+
+    private boolean hasId(long slot, long highBits, long lowBits) {
+        int index = (int) slot - 1;
+        return slot == toSlot(highBits, index)
+                && getField(index, HIGH_BITS) == highBits
+                && getField(index, LOW_BITS) == lowBits;
     }
 
     private WriteRecord getRecord(int index) {

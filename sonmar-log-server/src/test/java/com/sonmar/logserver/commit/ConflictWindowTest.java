@@ -38,13 +38,17 @@ class ConflictWindowTest {
     @Test
     void agreesWithAScanOfAllWrites() {
         Random random = new Random(1);
-        ConflictWindow largeWindow = new ConflictWindow(0, 20_000);
+        ConflictWindow largeWindow = new ConflictWindow(0, 60_000);
         List<TableKeys> writes = new ArrayList<>();
         for (int count = 0; count < 4000; count++) {
             writes.add(drawKeys(random));
             largeWindow.addWrite(writes.getLast(), writes.size());
+            // Half of the time no condition indexes the writes.
+            if (count % 1000 < 500) {
+                continue;
+            }
             TableKeys read = drawKeys(random);
-            int since = Math.max(0, writes.size() - random.nextInt(60));
+            int since = Math.max(0, writes.size() - random.nextInt(600));
 
             assertThat(largeWindow.hasConflict(new Proposal.Condition(read, since)))
                     .isEqualTo(
@@ -55,7 +59,9 @@ class ConflictWindowTest {
     private static TableKeys drawKeys(Random random) {
         return new TableKeys(
                 random.nextInt(3),
-                random.nextInt(50) == 0 ? null : random.longs(10, -2000, 2000).toArray());
+                random.nextInt(1000) == 0
+                        ? null
+                        : random.longs(30, -200_000, 200_000).toArray());
     }
 
     private static boolean overlaps(TableKeys written, TableKeys read) {

@@ -62,6 +62,10 @@ public final class CommitRecordCodec {
         return openPayload(entry).readList(CommitRecordCodec::readOutcome);
     }
 
+    public static boolean hasOutcomes(byte[] entry) {
+        return openPayload(entry).readInt() > 0;
+    }
+
     private static BinaryReader openPayload(byte[] entry) {
         BinaryReader reader = new BinaryReader(entry, EntryCodec.HEADER_BYTES);
         long version = reader.readVarint();

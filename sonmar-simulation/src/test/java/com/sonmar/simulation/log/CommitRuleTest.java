@@ -16,7 +16,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,10 +33,35 @@ class CommitRuleTest {
      * @param replacement the method's body without the rule, as in {@link MethodReplacement#install}
      * @param expectedViolation a pattern in the message of the checker
      */
-    record Rule(String name, String method, Function<Object[], Object> replacement, String expectedViolation) {
+    record Rule(
+            String name,
+            String method,
+            Function<Object[], Object> replacement,
+            String expectedViolation,
+            LongConsumer simulation,
+            int seedCount) {
+        Rule(String name, String method, Function<Object[], Object> replacement, String expectedViolation) {
+            this(name, method, replacement, expectedViolation, LogSimulation::runSeed, MAX_SEED_COUNT);
+        }
+
+        /** For an interleaving that is too rare under random faults. */
+        Rule withScenario(Consumer<CommitScenarioTest> scenario) {
+            return new Rule(
+                    name,
+                    method,
+                    replacement,
+                    expectedViolation,
+                    _ -> {
+                        CommitScenarioTest test = new CommitScenarioTest();
+                        test.startCluster();
+                        scenario.accept(test);
+                    },
+                    1);
+        }
+
         /** Throws only the expected violation. Without the rule, a seed may also end at one of the product's own assertions. */
         boolean runSeed(long seed) {
-            Throwable failure = catchThrowable(() -> LogSimulation.runSeed(seed));
+            Throwable failure = catchThrowable(() -> simulation.accept(seed));
             if (failure != null
                     && Pattern.compile(expectedViolation)
                             .matcher(failure.toString())
@@ -67,10 +94,11 @@ class CommitRuleTest {
                         arguments -> ((Deque<?>) readField(arguments[0], "cuts")).getLast(),
                         "fresh and monotonic|no cut splits"),
                 new Rule(
-                        "2: a follower confirms a cut",
-                        "log.client.CutRoundRunner$Round#isConfirmed",
-                        _ -> true,
-                        "fresh and monotonic"),
+                                "2: a follower confirms a cut",
+                                "log.client.CutRoundRunner$Round#isConfirmed",
+                                _ -> true,
+                                "a round of the deposed leader")
+                        .withScenario(CommitScenarioTest::deposedLeaderConfirmsNoCutRound),
                 new Rule(
                         "2: nodes index only committed records",
                         "logserver.commit.RecordReader#getCommittedEnd",
@@ -114,10 +142,11 @@ class CommitRuleTest {
                         _ -> List.of(),
                         "each key commits once"),
                 new Rule(
-                        "4: a refusal holds for a delayed attempt",
-                        "logserver.commit.CommitValidator#findEarlierRefusal",
-                        _ -> null,
-                        "no refused write is logged"),
+                                "4: a refusal holds for a delayed attempt",
+                                "logserver.commit.CommitValidator#findEarlierRefusal",
+                                _ -> null,
+                                "after the refusal")
+                        .withScenario(CommitScenarioTest::refusesADelayedAttemptAlthoughItsReasonHasCeased),
                 new Rule(
                         "5: a condition fails after a write of its key",
                         "logserver.commit.ConflictWindow$Generation#hasWrite",
@@ -176,7 +205,7 @@ class CommitRuleTest {
         List<String> names = Splitter.on('#').splitToList(rule.method());
         try (var _ = MethodReplacement.install(
                 Class.forName("com.sonmar." + names.getFirst()), names.getLast(), rule.replacement())) {
-            assertThatThrownBy(() -> Seeds.runSeeds(0, MAX_SEED_COUNT, rule::runSeed))
+            assertThatThrownBy(() -> Seeds.runSeeds(0, rule.seedCount(), rule::runSeed))
                     .hasMessageFindingMatch(rule.expectedViolation());
         }
     }

@@ -2,6 +2,7 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitCondition;
@@ -21,6 +22,7 @@ import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.simulation.environment.Scheduler;
+import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,33 @@ class CommitScenarioTest {
                         .getResult(client.findCut(List.of(1L, 0L, 0L, 0L, 0L, 0L)))
                         .positions())
                 .containsOnly(10L);
+    }
+
+    @Test
+    void deposedLeaderConfirmsNoCutRound() {
+        cluster.isolateFromPeersAndMetadata(cluster.getLeader(COMMIT_SHARD), Duration.ofHours(1));
+        cluster.network.cutLink(SimulatedEpochStore.HOST, "client-0", Duration.ofHours(1));
+        Commits.assertCommittedUpTo(scheduler.getResult(Commits.commitPart(cluster.startClient(), 0, 10)), 1);
+        cluster.network.cutLink("client-0", cluster.getLeader(COMMIT_SHARD).name, Duration.ofHours(1));
+
+        assertThat(catchThrowable(this::getCut))
+                .as("a round of the deposed leader")
+                .hasMessageContaining("no confirmed leader");
+    }
+
+    @Test
+    void refusesADelayedAttemptAlthoughItsReasonHasCeased() {
+        CommitRequest.Builder request = stageUpsert(1).addRegister(new LogRegister("progress", 2, new byte[1]));
+        cluster.network.delayNextMessage("client-0", cluster.getLeader(COMMIT_SHARD).name, Duration.ofSeconds(7));
+        Commits.assertRefused(commit(request), RefusalReason.STALE_REGISTER);
+
+        scheduler.getResult(cluster.startClient()
+                .commit(CommitRequest.createBuilder(0)
+                        .addRegister(new LogRegister("progress", 1, new byte[1]))
+                        .buildRequest()));
+        scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(getCut()).as("the cut after the refusal").isEqualTo(FIRST_CUT);
     }
 
     @Test

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The production log servers and clients on a simulated clock, network, metadata store and disks. */
 public final class LogCluster {
@@ -133,6 +134,15 @@ public final class LogCluster {
     public Map<String, Double> getClaimCounts() {
         return meters.find("sonmar.log.claims").counters().stream()
                 .collect(Collectors.toMap(counter -> counter.getId().getTag("reason"), Counter::count));
+    }
+
+    void isolateFromPeersAndMetadata(LogHost host, Duration duration) {
+        Stream.concat(listHostNames().stream(), Stream.of(SimulatedEpochStore.HOST))
+                .filter(other -> !other.equals(host.name))
+                .forEach(other -> {
+                    network.cutLink(host.name, other, duration);
+                    network.cutLink(other, host.name, duration);
+                });
     }
 
     List<Map<String, byte[]>> takeSnapshots() {

@@ -233,18 +233,6 @@ class LogScenarioTest {
     }
 
     @Test
-    void deposedLeaderConfirmsNoCutRound() {
-        LogHost leader = cluster.getLeader(shard);
-        isolateFromPeersAndMetadata(leader, Duration.ofHours(1));
-        cluster.network.cutLink(SimulatedEpochStore.HOST, "client-0", Duration.ofHours(1));
-        Commits.assertCommittedUpTo(
-                scheduler.getResult(Commits.commitPart(cluster.startClient(), 0, PAYLOAD.length)), 1);
-        cluster.network.cutLink("client-0", cluster.getLeader(shard).name, Duration.ofHours(1));
-
-        target.assertUnavailable(scheduler, client);
-    }
-
-    @Test
     void keepsAnEntryWhenASecondDiskIsLostAfterAStalledClaim() {
         var commit = prepareCommit(PAYLOAD.length);
         LogHost leader = cluster.getLeader(shard);
@@ -290,7 +278,7 @@ class LogScenarioTest {
         var commit = prepareCommit(1);
         LogClient crashingClient = cluster.startClient();
         scheduler.runFor(Duration.ofSeconds(1));
-        isolateFromPeersAndMetadata(leader, Duration.ofSeconds(10));
+        cluster.isolateFromPeersAndMetadata(leader, Duration.ofSeconds(10));
         CompletableFuture<CommitResult> call = commit.apply(crashingClient);
         scheduler.runFor(Duration.ofMillis(100));
         assertThat(call).isNotDone();
@@ -423,15 +411,6 @@ class LogScenarioTest {
         return cluster.epochStore.getRecord(shard).epoch().getFollowers().stream()
                 .map(cluster::getHost)
                 .toList();
-    }
-
-    private void isolateFromPeersAndMetadata(LogHost host, Duration duration) {
-        Stream.concat(cluster.listHostNames().stream(), Stream.of(SimulatedEpochStore.HOST))
-                .filter(other -> !other.equals(host.name))
-                .forEach(other -> {
-                    cluster.network.cutLink(host.name, other, duration);
-                    cluster.network.cutLink(other, host.name, duration);
-                });
     }
 
     /** Runs {@code action} once, just after a matching reply has been sent. */
