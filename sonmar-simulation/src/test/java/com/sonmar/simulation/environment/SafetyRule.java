@@ -26,7 +26,16 @@ public record SafetyRule(
         String expectedViolation) {
 
     /** One of the first {@code maxSeedCount} seeds must show the violation. */
-    public record Simulation(LongFunction<?> seedRunner, int maxSeedCount) {}
+    public record Simulation(LongFunction<?> seedRunner, int maxSeedCount) {
+        public static Simulation ofScenario(Runnable scenario) {
+            return new Simulation(
+                    _ -> {
+                        scenario.run();
+                        return true;
+                    },
+                    1);
+        }
+    }
 
     /** Returns the rules whose names contain the pattern {@code -Dsimulation.rule}, by default all. */
     public static Stream<SafetyRule> selectRules(SafetyRule... rules) {

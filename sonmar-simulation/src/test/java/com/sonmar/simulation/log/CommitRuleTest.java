@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,10 +41,10 @@ class CommitRuleTest {
                         "fresh and monotonic|no cut splits"),
                 new SafetyRule(
                         "2: a follower confirms a cut",
-                        LOG,
+                        toSimulation(CommitScenarioTest::deposedLeaderConfirmsNoCutRound),
                         "log.client.CutRoundRunner$Round#isConfirmed",
                         _ -> true,
-                        "fresh and monotonic"),
+                        "a round of the deposed leader"),
                 new SafetyRule(
                         "2: nodes index only committed records",
                         LOG,
@@ -95,10 +96,10 @@ class CommitRuleTest {
                         "each key commits once"),
                 new SafetyRule(
                         "4: a refusal holds for a delayed attempt",
-                        LOG,
+                        toSimulation(CommitScenarioTest::refusesADelayedAttemptAlthoughItsReasonHasCeased),
                         "logserver.commit.CommitValidator#findEarlierRefusal",
                         _ -> null,
-                        "no refused write is logged"),
+                        "after the refusal"),
                 new SafetyRule(
                         "5: a condition fails after a write of its key",
                         LOG,
@@ -165,6 +166,15 @@ class CommitRuleTest {
     @MethodSource("listRules")
     void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
         rule.assertViolationWithoutRule();
+    }
+
+    /** For an interleaving that is too rare under random faults. */
+    private static Simulation toSimulation(Consumer<CommitScenarioTest> scenario) {
+        return Simulation.ofScenario(() -> {
+            CommitScenarioTest test = new CommitScenarioTest();
+            test.startCluster();
+            scenario.accept(test);
+        });
     }
 
     private static Object readField(Object object, String name) {

@@ -79,10 +79,10 @@ class SafetyRuleTest {
                         "P6"),
                 new SafetyRule(
                         "a pending change blocks the catalog",
-                        SYSTEM,
+                        toSimulation(SystemScenarioTest::catalogWriterFinishesTheReloadOfAPausedGateway),
                         "metadata.zookeeper.PendingChanges#checkNoPendingChange",
                         _ -> List.of(),
-                        "P6|P5"),
+                        "an audit after the other change"),
                 new SafetyRule(
                         "a reader finishes the pending change of a barrier",
                         toSimulation(SystemScenarioTest::readerFinishesTheReloadOfAPausedGateway),
@@ -159,11 +159,6 @@ class SafetyRuleTest {
 
     /** For an interleaving that is too rare under random faults. */
     private static Simulation toSimulation(Consumer<SystemScenarioTest> scenario) {
-        return new Simulation(
-                _ -> {
-                    scenario.accept(new SystemScenarioTest());
-                    return true;
-                },
-                1);
+        return Simulation.ofScenario(() -> scenario.accept(new SystemScenarioTest()));
     }
 }

@@ -278,6 +278,31 @@ class SystemScenarioTest {
     }
 
     @Test
+    void catalogWriterFinishesTheReloadOfAPausedGateway() {
+        runScenario(Map.of("tiering.expiry-interval", "1h"), () -> {
+            HeldRequest proposal = startReload();
+            HeldRequest otherChange = triggers.holdNextRequest("write /sonmar/catalog /sonmar/catalog/");
+            CompletableFuture<Boolean> pause = cluster.client.submit(
+                    () -> client.execute(Tables.formatCall("pause_tiering", EVENTS), otherGateway));
+            otherChange.waitForSender();
+            HeldRequest finish = triggers.holdNextRequest("gateway-0 write /sonmar/catalog /sonmar/catalog/");
+            proposal.release();
+            finish.waitForSender();
+
+            otherChange.release();
+
+            assertThat(pause.join()).isTrue();
+            assertThat(client.runAudit(otherGateway))
+                    .as("an audit after the other change")
+                    .isTrue();
+            assertThat(listReloadedAmounts())
+                    .as("an audit after the other change")
+                    .containsOnly(1L);
+            finish.release();
+        });
+    }
+
+    @Test
     void schemaChangeAbortsTheReloadOfAPausedGateway() {
         runScenario(() -> {
             HeldRequest proposal = startReload();
