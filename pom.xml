@@ -47,8 +47,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.arguments/>
-    <!-- A fork may run a cluster, which keeps about five cores busy. -->
-    <test.fork.count>0.2C</test.fork.count>
+    <!-- Every fork repeats the JIT compiler's work. -->
+    <test.fork.count>0.1C</test.fork.count>
     <test.heap>2g</test.heap>
     <test.jvm.options>-Xmx${test.heap} ${test.arguments} -XX:-EstimateArgEscape --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-opens=java.base/java.nio=ALL-UNNAMED --add-opens=jdk.httpserver/sun.net.httpserver=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
     <test.log.level>warn</test.log.level>

@@ -12,8 +12,6 @@
   <description>The production roles under a seeded scheduler, with simulated clocks, network and disks</description>
 
   <properties>
-    <!-- Each test runs its seeds on up to 8 cores. -->
-    <test.fork.count>0.07C</test.fork.count>
     <test.heap>4g</test.heap>
     <!-- A constant identity hash code makes the order of hash tables the same in every JVM. -->
     <test.arguments>-javaagent:${project.build.directory}/agent.jar -XX:+UnlockExperimentalVMOptions -XX:hashCode=2 -XX:+UseParallelGC -Xshare:off -Djava.util.logging.config.class=java.lang.Object</test.arguments>

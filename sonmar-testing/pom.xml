@@ -13,6 +13,8 @@
 
   <properties>
     <test.arguments>"-Dsonmar.class-archive-directory=${project.build.directory}/class-archive"</test.arguments>
+    <!-- A fork and its cluster use about 2.3 cores and 5 GiB. -->
+    <test.fork.count>0.4C</test.fork.count>
   </properties>
 
   <dependencies>
@@ -93,6 +95,14 @@
             <id>default-test</id>
             <configuration>
               <excludedGroups>exclusive</excludedGroups>
+              <!-- bin/test copies the classes' durations to .surefire-durations. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
+              <properties>
+                <configurationParameters>
+                  junit.jupiter.testmethod.order.default = org.junit.jupiter.api.MethodOrderer$MethodName
+                </configurationParameters>
+              </properties>
             </configuration>
           </execution>
           <execution>

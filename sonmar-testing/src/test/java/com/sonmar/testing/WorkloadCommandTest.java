@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.cli.Sonmar;
 import com.sonmar.common.net.PortRange;
+import com.sonmar.metadata.Role;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,12 +20,18 @@ class WorkloadCommandTest {
 
     private static final String NO_WRONG_ANSWER = "Checked [1-9]\\d* answers at their own cuts: 0 wrong";
 
+    /** Halves the CPU time of a short run. The other runs keep the vectorized code and the optimizing compiler. */
+    private static final String C1_ONLY = Stream.of(Role.values())
+            .map(role -> " --jvm-option %1$s=-XX:TieredStopAtLevel=1 --jvm-option %1$s=-XX:MaxVectorSize=16"
+                    .formatted(role.getLabel()))
+            .collect(Collectors.joining());
+
     @TempDir
     Path directory;
 
     @Test
     void demoVerifiesItsAnswers() {
-        assertThat(runCommand("demo --duration 1s"))
+        assertThat(runCommand("demo --duration 1s" + C1_ONLY))
                 .contains("Refunds per channel", "psql -h 127.0.0.1", "answers were verified");
     }
 
@@ -31,7 +39,7 @@ class WorkloadCommandTest {
     void dashboardsBenchmarkReportsTheColdStartAndReusesItsHistory(@TempDir Path historyDirectory) {
         try (PortRange ports = PortRange.reserve()) {
             String command = "%s --fill import --history-dir %s --base-port %d"
-                    .formatted(SMALL_DASHBOARDS_RUN, historyDirectory, ports.getBasePort());
+                    .formatted(SMALL_DASHBOARDS_RUN + C1_ONLY, historyDirectory, ports.getBasePort());
 
             assertThat(runCommand(command))
                     .contains("Cold start: 0 of 16 panels failed", "+5 s: ", "The shapes with the highest p99")
@@ -69,7 +77,7 @@ class WorkloadCommandTest {
 
     @Test
     void tablesBenchmarkVerifiesItsRowCounts() {
-        assertThat(runCommand("bench tables --tables 10 --rate 200 --duration 500ms --heap 3GiB"))
+        assertThat(runCommand("bench tables --tables 10 --rate 200 --duration 500ms --heap 3GiB" + C1_ONLY))
                 .contains("10 tables created in ");
     }
 

@@ -31,6 +31,7 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
                 .until(() -> PortRange.tryReserve(BASE_PORT), Optional::isPresent)
                 .orElseThrow();
         ClusterOptions options = new ClusterOptions()
+                .disableOptimizingCompiler()
                 .setBasePort(BASE_PORT)
                 .setHeapBytes(4L << 30)
                 .setNodeCount(Role.METADATA, 1)
