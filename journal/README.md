@@ -95,6 +95,7 @@ Each file here records one design decision: the problem, the options with their 
 - [fault-testing](fault-testing.md): The design of `bench chaos`, and what it found.
 - [faults-on-separate-hosts](faults-on-separate-hosts.md): Partitions, power loss and wrong clocks on seven hosts.
 - [sql-conformance](sql-conformance.md): What each method of comparison with PostgreSQL found.
+- [test-suite-time](test-suite-time.md): Where the test suite spends its time, and how its stages are scheduled.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed intermittently.
 - [changed-tests](changed-tests.md): A review of whether changed fault tests are as strict as before.
 - [limits-and-bugs](limits-and-bugs.md): Recorded problems that are limits and not bugs.

@@ -13,8 +13,9 @@
 
   <properties>
     <test.arguments>"-Dsonmar.class-archive-directory=${project.build.directory}/class-archive"</test.arguments>
-    <!-- A fork and its cluster use about 2.3 cores and 5 GiB. -->
-    <test.fork.count>0.4C</test.fork.count>
+    <!-- A fork and its cluster use 2 to 3 cores and about 5 GiB. -->
+    <cluster.fork.count>0.3C</cluster.fork.count>
+    <test.fork.count>${cluster.fork.count}</test.fork.count>
   </properties>
 
   <dependencies>
