@@ -38,7 +38,7 @@ the other stages should still fill the cores. Their peak is extrapolated to 60 G
 ## CPU time
 
 `WorkloadCommandTest` used 1,250 core-seconds and `StoredClusterTest` 480, with the optimizing compiler on short-lived nodes. `StoredClusterTest` and three of the
-six workload tests now use C1 alone, as other cluster tests do.
+six workload tests now use C1 alone, as other cluster tests do. The former then took 410, on a busier machine; the latter's gain was not measured alone.
 
 These options were not taken. For the nodes, each figure is the CPU time of 11 of them at their start, and after 200 small statements and five loads. The defaults gave 30 and 57 s,
 and 26 and 48 s with only a log option added, so differences below 15% are noise.
