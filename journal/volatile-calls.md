@@ -52,6 +52,17 @@ The rule in [the manual](../docs/sql.md#differences-from-postgresql) gives all b
 ## Cost and gain
 
 A call reads its identity columns, so a scan may read a text key that the query does not name. A correlated `IN` over a sorted sample now sorts it for each outer row.
-In return, queries with `random()` get join reordering, pushdown and windows on the workers. None of this was timed.
+In return, queries with `random()` get join reordering, pushdown and windows on the workers.
 At a token from before the change, `random()` has other values over a keyed table, a join, groups, a union or a correlated subquery.
 The first version also changed the hash itself, which `StoredClusterTest` noticed.
+Over an append-only table and over a series it is unchanged, as one query at a saved cut showed after an upgrade from 0.3.0.
+
+These times are only indicative: three runs of 0.3.0 and then three of this change, not alternating, on a busy 32-core machine with 4 GiB of heaps. Each first run was cold.
+
+| Query | 0.3.0, ms | After, ms |
+| --- | --- | --- |
+| `WHERE random() < 0.5`, 1M append-only rows | 73, 50, 40 | 97, 66, 62 |
+| The same, 500,000 keyed rows | 61, 34, 32 | 107, 36, 24 |
+| The same, over a join of both | 1,516, 382, 374 | 1,186, 155, 97 |
+| `ORDER BY random() LIMIT 100`, 1M rows | 182, 82, 84 | 199, 111, 37 |
+| `LATERAL (VALUES (random()), (n))`, 100,000 rows | 1,128, 340, 287 (one draw) | 563, 220, 139 |

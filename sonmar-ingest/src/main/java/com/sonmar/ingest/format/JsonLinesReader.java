@@ -33,8 +33,8 @@ final class JsonLinesReader implements RowReader {
             .build();
 
     /** The parts of the parser's messages that name its options. */
-    private static final Pattern OPTION_HINT =
-            Pattern.compile("[:,] enable `.*| \\(not recognized as one since .*|Source: REDACTED \\([^)]*\\); ");
+    private static final Pattern OPTION_HINT = Pattern.compile(
+            "[:,] enable `.*| \\(not recognized as one since .*| \\(or 'NaN'[^)]*\\)|Source: REDACTED \\([^)]*\\); ");
 
     private JsonParser parser;
     private final boolean ignoresUnknownFields;

@@ -37,11 +37,11 @@ class JsonLinesReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"[{\"id\": 1}", "{\"id\": +1}", "{\"id\": 1} // note", "[{\"id\": 1}}"})
+    @ValueSource(strings = {"[{\"id\": 1}", "{\"id\": +1}", "{\"id\": nan}", "{\"id\": 1} // note", "[{\"id\": 1}}"})
     void namesNoParserOptionInASyntaxError(String text) {
         assertRefused(JSON, text, SqlState.INVALID_TEXT_REPRESENTATION)
                 .hasMessageContaining("invalid JSON")
-                .hasMessageNotContaining("Feature");
+                .hasMessageNotContainingAny("Feature", "NaN");
     }
 
     @Test
