@@ -58,7 +58,7 @@ INSERT INTO clicks VALUES ('a', 1), ('a', 2), ('b', 4)
 CREATE VIEW pages (name) AS SELECT page, sum(millis) AS total, 'literal' AS label FROM clicks WHERE millis < 100 GROUP BY page
 CREATE VIEW slow_pages AS SELECT * FROM pages WHERE total > 3;
 SELECT * FROM slow_pages WHERE label = 'literal' AND total < 50
-CREATE TABLE ratios (page_name) AS SELECT page, sum(millis / 3.0) AS ratio, count(*) FROM clicks GROUP BY 1
+CREATE TABLE ratios (page_name) AS SELECT page, sum(millis / 3.0)::numeric AS ratio, count(*) FROM clicks GROUP BY 1
 CALL sonmar.tier('ratios')
 INSERT INTO ratios SELECT 'c', 1.50, 0
 SELECT * FROM ratios WHERE ratio > 0.5 ORDER BY 1
