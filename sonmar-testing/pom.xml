@@ -13,6 +13,9 @@
 
   <properties>
     <test.arguments>"-Dsonmar.class-archive-directory=${project.build.directory}/class-archive"</test.arguments>
+    <!-- A fork and its cluster use 2 to 3 cores and about 5 GiB. -->
+    <cluster.fork.count>0.3C</cluster.fork.count>
+    <test.fork.count>${cluster.fork.count}</test.fork.count>
   </properties>
 
   <dependencies>
@@ -93,6 +96,14 @@
             <id>default-test</id>
             <configuration>
               <excludedGroups>exclusive</excludedGroups>
+              <!-- bin/test copies the classes' durations to .surefire-durations. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
+              <properties>
+                <configurationParameters>
+                  junit.jupiter.testmethod.order.default = org.junit.jupiter.api.MethodOrderer$MethodName
+                </configurationParameters>
+              </properties>
             </configuration>
           </execution>
           <execution>
