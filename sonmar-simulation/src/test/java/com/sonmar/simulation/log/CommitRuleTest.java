@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CommitRuleTest {
     private static final Simulation LOG = new Simulation(LogSimulation::runSeed, 3000);
 
-    static Stream<SafetyRule> listRules() {
+    static Stream<SafetyRule> listOrderingRules() {
         return SafetyRule.selectRules(
                 new SafetyRule(
                         "1: only a part that two replicas have is staged",
@@ -99,7 +99,11 @@ class CommitRuleTest {
                         toSimulation(CommitScenarioTest::refusesADelayedAttemptAlthoughItsReasonHasCeased),
                         "logserver.commit.CommitValidator#findEarlierRefusal",
                         _ -> null,
-                        "after the refusal"),
+                        "after the refusal"));
+    }
+
+    static Stream<SafetyRule> listRefusalRules() {
+        return SafetyRule.selectRules(
                 new SafetyRule(
                         "5: a condition fails after a write of its key",
                         LOG,
@@ -163,7 +167,7 @@ class CommitRuleTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listRules")
+    @MethodSource({"listOrderingRules", "listRefusalRules"})
     void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
         rule.assertViolationWithoutRule();
     }

@@ -21,7 +21,7 @@ class SafetyRuleTest {
     private static final Simulation LOG = new Simulation(LogSimulation::runSeed, 5000);
     private static final Simulation SYSTEM = new Simulation(SystemSimulation::runSeed, 200);
 
-    static Stream<SafetyRule> listRules() {
+    static Stream<SafetyRule> listLogRules() {
         return SafetyRule.selectRules(
                 new SafetyRule(
                         "a seal waits for a holder of every acknowledged entry",
@@ -64,7 +64,11 @@ class SafetyRuleTest {
                         SYSTEM,
                         "coordinator.LogCutResolver#hasLaterBarrier",
                         _ -> false,
-                        "P1|P3"),
+                        "P1|P3"));
+    }
+
+    static Stream<SafetyRule> listCatalogAndArchiveRules() {
+        return SafetyRule.selectRules(
                 new SafetyRule(
                         "a pending change takes effect only with its record",
                         SYSTEM,
@@ -140,7 +144,7 @@ class SafetyRuleTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listRules")
+    @MethodSource({"listLogRules", "listCatalogAndArchiveRules"})
     void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
         rule.assertViolationWithoutRule();
     }
