@@ -17,6 +17,7 @@ import com.sonmar.log.protocol.Proposal;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.Node;
 import com.sonmar.nodefixture.InProcessCluster;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ class CommitBenchmark {
     private final Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
 
     private final AtomicLongArray stagingIndexes = new AtomicLongArray(SHARD_COUNT);
-    private final long[] latencyNanos = new long[RATE * SECONDS];
+    private final LongStream.Builder latencyNanos = LongStream.builder();
     private final LongAdder committedCount = new LongAdder();
     private final LongAdder conflictCount = new LongAdder();
     private final Queue<Object> unexpectedResults = new ConcurrentLinkedQueue<>();
@@ -94,15 +95,18 @@ class CommitBenchmark {
                 .toList();
         runCutRounds(reader, () -> System.nanoTime() < startNanos);
         Duration startCpuTime = getCpuTime();
+        long startLoopNanos = getMaxLoopCpuNanos();
         long[] roundNanos = runCutRounds(reader, () -> threads.stream().anyMatch(Thread::isAlive));
         permits.acquire(MAX_PENDING_COUNT);
+        long[] commitNanos = latencyNanos.build().toArray();
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         System.out.printf(
-                "%.0f commits/s, %.1f%% conflicts, %.1f µs of process CPU each; commit %s; cut round %s%n",
-                latencyNanos.length / elapsedSeconds,
+                "%.0f commits/s, %.1f%% conflicts, CPU for each %.1f µs, of which the busiest event loop %.1f µs; commit %s; cut round %s%n",
+                commitNanos.length / elapsedSeconds,
                 100.0 * conflictCount.sum() / (conflictCount.sum() + committedCount.sum()),
-                getCpuTime().minus(startCpuTime).toNanos() / 1e3 / latencyNanos.length,
-                formatPercentiles(latencyNanos),
+                getCpuTime().minus(startCpuTime).toNanos() / 1e3 / commitNanos.length,
+                (getMaxLoopCpuNanos() - startLoopNanos) / 1e3 / commitNanos.length,
+                formatPercentiles(commitNanos),
                 formatPercentiles(roundNanos));
     }
 
@@ -127,9 +131,11 @@ class CommitBenchmark {
         return durations.build().toArray();
     }
 
-    /** The commits of the warmup have negative numbers. */
+    /** The commits of the warmup have negative numbers. It stops on time, also if it is behind. */
     private void sendCommits(LogClient client, int clientIndex, long startNanos) {
-        for (int number = clientIndex - RATE * WARMUP_SECONDS; number < latencyNanos.length; number += CLIENT_COUNT) {
+        for (int number = clientIndex - RATE * WARMUP_SECONDS;
+                number < RATE * SECONDS && System.nanoTime() < startNanos + SECONDS * SECOND_NANOS;
+                number += CLIENT_COUNT) {
             long dueNanos = startNanos + number * SECOND_NANOS / RATE;
             for (long waitNanos = dueNanos - System.nanoTime();
                     waitNanos > 0;
@@ -141,8 +147,11 @@ class CommitBenchmark {
             var _ = stageParts(client)
                     .thenCompose(parts -> client.commit(createRequest(commitNumber, parts)))
                     .whenComplete((result, failure) -> {
-                        if (commitNumber >= 0) {
-                            latencyNanos[commitNumber] = System.nanoTime() - dueNanos;
+                        long nowNanos = System.nanoTime();
+                        if (nowNanos >= startNanos) {
+                            synchronized (latencyNanos) {
+                                latencyNanos.add(nowNanos - dueNanos);
+                            }
                         }
                         recordResult(commitNumber, failure == null ? result : failure);
                         permits.release();
@@ -200,6 +209,15 @@ class CommitBenchmark {
                                 .addOutcome(key, new byte[1])
                                 .buildRequest())))
                         .isInstanceOf(CommitResult.Duplicate.class));
+    }
+
+    /** It omits the tasks that an idle loop runs on the thread that submits them, so it is complete only near saturation. */
+    private static long getMaxLoopCpuNanos() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("log-server"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .max()
+                .orElseThrow();
     }
 
     private static Duration getCpuTime() {

@@ -15,6 +15,7 @@ import com.sonmar.log.CommitResult;
 import com.sonmar.log.CutPositions;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
+import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogRegister;
@@ -109,6 +110,9 @@ class LogNodeTest {
                         .value())
                 .containsExactly(3);
         assertThat(client.mayHaveLegacyKeys()).isFalse();
+        assertThat(Futures.getResult(client.findRegistration("load-17"))).isEmpty();
+        assertThat(Futures.getResult(client.findPartRowCount(0, IdempotentPart.ofStream("topic", 1))))
+                .isEmpty();
     }
 
     @Test

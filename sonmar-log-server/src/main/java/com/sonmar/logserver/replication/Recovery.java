@@ -3,7 +3,6 @@ package com.sonmar.logserver.replication;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -124,7 +123,7 @@ final class Recovery {
                 .max(Comparator.comparingLong(PeerProtocol.FenceReply::acceptedEnd))
                 .orElseThrow();
         targetEnd = longestCopy.acceptedEnd();
-        if (Collections.disjoint(responders, record.epoch().replicas())
+        if (!SealQuorum.hasOriginalQuorum(record.epoch(), responders, corruptReplicas)
                 && !service.mayEndAt(record, targetEnd, longestCopy.replica())) {
             return;
         }

@@ -15,16 +15,22 @@ final class SealQuorum {
      * @param corruptReplicas the original incarnations that have lost an entry, and so count as damaged disks
      */
     static boolean isSatisfied(Epoch epoch, List<Replica> responders, List<Replica> corruptReplicas) {
-        long originalCount = epoch.replicas().stream()
-                .filter(replica -> responders.contains(replica) && !corruptReplicas.contains(replica))
-                .count();
+
         long answerCount = responders.stream()
                 .filter(responder -> epoch.hasNode(responder.name()))
                 .count();
         int replicaCount = epoch.replicas().size();
-        return originalCount >= Math.max(1, replicaCount - 1)
+        return hasOriginalQuorum(epoch, responders, corruptReplicas)
                 || (answerCount == replicaCount
                         && findLostDisks(epoch, responders).size() + corruptReplicas.size() < 2);
+    }
+
+    /** Returns whether every pair of replicas includes an intact original incarnation that has answered. */
+    static boolean hasOriginalQuorum(Epoch epoch, List<Replica> responders, List<Replica> corruptReplicas) {
+        long originalCount = epoch.replicas().stream()
+                .filter(replica -> responders.contains(replica) && !corruptReplicas.contains(replica))
+                .count();
+        return originalCount >= Math.max(1, epoch.replicas().size() - 1);
     }
 
     /** Returns the names of the replicas whose disk is known to have been replaced since the epoch opened. */

@@ -15,7 +15,7 @@ public interface ShardService<R extends LeaderRole> {
 
     /**
      * Returns whether the epoch of {@code record} may end at {@code endPosition}, up to which {@code holder} has its entries. It is
-     * called repeatedly during a seal after all replicas have restarted, whose disks may all be old.
+     * called repeatedly during a seal that depends on restarted replicas, whose disks may be old.
      */
     boolean mayEndAt(ShardRecord record, long endPosition, Replica holder);
 }

@@ -1,12 +1,13 @@
 package com.sonmar.log.runtime;
 
 import com.sonmar.common.concurrent.HandoffBatch;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -25,7 +26,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     /** A burst of tasks ends after this time, so that its messages are sent and timers run. */
     private static final long MAX_BURST_NANOS = 500_000;
 
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Deque<Runnable> tasks = new ConcurrentLinkedDeque<>();
     private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
     private final Executor burstReceiver = this::receiveBurst;
     private final ReentrantLock taskLock = new ReentrantLock();
@@ -74,7 +75,10 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void executeUnordered(Runnable task) {
         if (taskLock.isHeldByCurrentThread() || !taskLock.tryLock()) {
-            execute(task);
+            if (!executor.isShutdown()) {
+                tasks.addFirst(task);
+                scheduleBurst();
+            }
             return;
         }
         try {

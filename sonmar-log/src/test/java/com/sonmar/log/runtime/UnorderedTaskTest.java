@@ -37,6 +37,19 @@ class UnorderedTaskTest {
     }
 
     @Test
+    void overtakesQueuedTasks() {
+        CompletableFuture<Boolean> hasRunFirst = new CompletableFuture<>();
+        try (loop) {
+            loop.execute(() -> {
+                loop.execute(() -> hasRunFirst.complete(taskThread.isDone()));
+                submitTask();
+            });
+
+            assertThat(hasRunFirst.join()).isTrue();
+        }
+    }
+
+    @Test
     void isDiscardedAfterClose() {
         loop.close();
         submitTask();
