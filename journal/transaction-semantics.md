@@ -45,8 +45,15 @@ These jobs have several transactions, and a retry sends the same requests as a r
 
 One transaction avoids all three. Inside `BEGIN`, a statement before the key reports its count before the gateway can know that the transaction is a duplicate; that count is provisional, and the warning at `COMMIT` says so.
 
+## What the history check found
+
+A checker of concurrent, retried transactions on a real cluster found two faults in about 14,000 statements. In both, the first attempt's `COMMIT` arrived while its retry's block was open.
+The retry found only its second key, whose outcome has no row counts, and failed with `22023`; every lookup now includes the first key. And it succeeded although it had reported
+other row counts than the recorded ones; that is now `40001`, and the next retry reports the recorded counts.
+
 ## Costs
 
 - The DDL of a message must fit into one metadata transaction of 768 KiB, as that of a block had to.
 - A row count that precedes a result set or Flush is sent before the commit. If a conflict changes it, the error is `40001`.
+- A query of the transaction's own changes has no token. `sonmar.last_cut` was empty at first, but `SET sonmar.cut` to that value silently read the newest rows; it is now a text whose use fails.
 - `REPEATABLE READ` no longer refuses writes after a query: their conflicts are `40001` instead of being replayed.

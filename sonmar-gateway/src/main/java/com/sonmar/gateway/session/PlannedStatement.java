@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
 final class PlannedStatement implements SessionStatement {
+    /** It is too long to name a saved cut, so its use fails. An empty value would select a fresh cut. */
+    private static final String NO_TOKEN = "none: the query has read uncommitted changes of its transaction.";
 
     private final GatewaySession session;
     private final DataStatement statement;
@@ -240,10 +242,9 @@ final class PlannedStatement implements SessionStatement {
         PlanNode plan = context.bindPlan(query.plan(), context.collectParameterValues(query.parameters(), parameters));
         SessionVariables variables = session.getVariables();
         Optional<PlanNode> overlaid = hasToken ? Optional.empty() : transaction.overlayChanges(plan, cut);
-        // No token reproduces uncommitted rows.
         variables.overwriteValue(
                 SessionVariable.LAST_CUT,
-                overlaid.isPresent() ? "" : session.getCuts().formatToken(cut));
+                overlaid.isPresent() ? NO_TOKEN : session.getCuts().formatToken(cut));
         QueryOptions options = new QueryOptions(
                 session.getUser().name(),
                 session.getTimeZone(),

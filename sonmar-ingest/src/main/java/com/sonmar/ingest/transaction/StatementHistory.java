@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +92,9 @@ final class StatementHistory {
     /** Returns whether one of the keys has committed. {@code concurrentWork} runs during the lookup, if one is necessary. */
     boolean lookUpKeys(Runnable concurrentWork) {
         if (firstAttempt == null && checkedKeyCount < keys.size()) {
-            CompletableFuture<Map<String, byte[]>> lookup =
-                    log.findOutcomes(keys.subList(checkedKeyCount, keys.size()).stream()
+            // Only the first key has the row counts, and it may have committed since its own lookup.
+            CompletableFuture<Map<String, byte[]>> lookup = log.findOutcomes(
+                    Stream.concat(Stream.of(keys.getFirst()), keys.stream().skip(Math.max(1, checkedKeyCount)))
                             .flatMap(key -> listLogKeys(key).stream())
                             .toList());
             concurrentWork.run();
@@ -168,9 +170,10 @@ final class StatementHistory {
     /**
      * Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone.
      *
+     * @param reportedWriteCount the number of first writes whose row counts the client has received
      * @param areRowsStored tells whether a DELETE has left all of the given number of rows
      */
-    CommitOutcome getRecordedOutcome(Catalog freshCatalog, LongPredicate areRowsStored) {
+    CommitOutcome getRecordedOutcome(Catalog freshCatalog, int reportedWriteCount, LongPredicate areRowsStored) {
         IdempotencyKey key = requireNonNull(firstAttempt).key();
         RecordedOutcome outcome = firstAttempt.outcome();
         if (!outcome.digest().matches(computeDigest()) || outcome.writes().size() != writes.size()) {
@@ -183,6 +186,16 @@ final class StatementHistory {
                             .mapToLong(RecordedOutcome.Write::rowCount)
                             .sum())) {
                 throw key.createRemovedRowsError("this session has repeated the DELETE before it");
+            }
+        }
+        for (int index = 0; index < reportedWriteCount; index++) {
+            // No retry could report another count for a write before the key.
+            if (writes.get(index).stepIndex() >= key.stepIndex()
+                    && writes.get(index).rowCount()
+                            != outcome.writes().get(index).rowCount()) {
+                throw SqlState.SERIALIZATION_FAILURE.toException(
+                        "a concurrent attempt with idempotency key \"%s\" has committed this transaction with other row counts; a retry reports them",
+                        key.clientKey());
             }
         }
         return new CommitOutcome(

@@ -33,7 +33,7 @@ record TransactionCommit(
         }
         // A duplicate need not block the catalog.
         if (terms.editSource == null ? history.isKnownRetry() : history.lookUpKeys()) {
-            return runAtFreshCut(this::getRecordedOutcome);
+            return runAtFreshCut(cut -> getRecordedOutcome(cut, reportedWriteCount));
         }
         List<Long> rowCounts = List.of();
         try (WriteMemoryPool.Reservation replayMemory = context.replayMemory().createReservation()) {
@@ -56,7 +56,9 @@ record TransactionCommit(
         } finally {
             permit.close();
         }
-        return history.isKnownRetry() ? runAtFreshCut(this::getRecordedOutcome) : new CommitOutcome(rowCounts, null);
+        return history.isKnownRetry()
+                ? runAtFreshCut(cut -> getRecordedOutcome(cut, reportedWriteCount))
+                : new CommitOutcome(rowCounts, null);
     }
 
     private List<BufferedChanges> createChanges(
@@ -127,9 +129,10 @@ record TransactionCommit(
     }
 
     /** The retry has the first attempt's rows only if it has evaluated all its writes. */
-    private CommitOutcome getRecordedOutcome(PinnedCut freshCut) {
+    private CommitOutcome getRecordedOutcome(PinnedCut freshCut, int reportedWriteCount) {
         return history.getRecordedOutcome(
                 freshCut.getCatalog(),
+                reportedWriteCount,
                 rowCount -> rowCount
                                 == buffer.getTables().stream()
                                         .flatMap(rows -> rows.listParts().stream())

@@ -68,7 +68,7 @@ class AtomicMessageTest extends TwoSessionFixture {
     void onlyItsOwnQueriesSeeATransactionBeforeItsCommit(String changes, String expectedRows) throws SQLException {
         first.execute("BEGIN;" + changes);
         assertThat(formatRows(first, "target")).isEqualTo(expectedRows);
-        assertThat(first.queryValue("SHOW sonmar.last_cut")).isEmpty();
+        second.assertFails("22023", "SET sonmar.cut = '%s'".formatted(first.queryValue("SHOW sonmar.last_cut")));
         assertRows("target", "1:5 9:9");
         first.execute("COMMIT");
         assertRows("target", expectedRows);
@@ -87,6 +87,13 @@ class AtomicMessageTest extends TwoSessionFixture {
         }
         first.queryRows("SELECT * FROM pg_class");
         first.execute("ROLLBACK");
+    }
+
+    @Test
+    void writeWithASubqueryIsRefusedAtASessionCut() throws SQLException {
+        first.execute("SET sonmar.cut = '%s'".formatted(first.queryValue("SELECT sonmar.current_cut()")));
+        first.assertFails("0A000", "UPDATE target SET n = (SELECT max(n) FROM target)");
+        assertRows("target", "1:5 9:9");
     }
 
     @Test

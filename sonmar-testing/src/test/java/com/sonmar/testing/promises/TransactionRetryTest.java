@@ -92,7 +92,7 @@ class TransactionRetryTest extends TwoSessionFixture {
         assertThat(runScript(client, transaction).isDuplicate()).isFalse();
         assertDuplicate(client, transaction);
         second.execute("INSERT INTO source VALUES (7, 70); UPDATE target SET n = n + 1000");
-        assertDuplicate(client, transaction);
+        assertDuplicate(client, "/* at another offset */ " + transaction);
         assertDuplicate(first, transaction);
         assertDuplicate(first, "BEGIN;" + transaction + "; COMMIT");
     }
@@ -124,6 +124,24 @@ class TransactionRetryTest extends TwoSessionFixture {
             assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
         }
         assertThat(second.queryRows(ALL_ROWS)).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void attemptThatIsOvertakenBetweenItsKeysIsADuplicate() throws SQLException {
+        String secondWrite = SET_SECOND_KEY + "DELETE FROM source;";
+        runScript(first, "BEGIN;" + COPY);
+        runScript(client, COPY + secondWrite);
+        assertThat(assertDuplicate(first, secondWrite + "COMMIT").rowCounts()).containsExactly(0, 2, 0);
+    }
+
+    @Test
+    void overtakenAttemptFailsIfItHasReportedAnotherRowCount() throws SQLException {
+        runScript(first, "BEGIN;" + COPY);
+        second.execute("INSERT INTO source VALUES (7, 70)");
+        runScript(client, COPY);
+        first.assertFails("40001", "COMMIT");
+        assertThat(assertDuplicate(first, "BEGIN;" + COPY + "COMMIT").rowCounts())
+                .containsExactly(0, 0, 3, 0);
     }
 
     @Test
