@@ -1,7 +1,6 @@
 package com.sonmar.log.runtime;
 
 import com.sonmar.common.concurrent.HandoffBatch;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Deque;
