@@ -36,3 +36,9 @@ In one real upgrade, release 0.3.0 was killed with 12 of 16 tasks in a batch, af
 After the upgrade each record was in exactly one table once, and both counts were exact.
 
 Not handled: release 0.3.0 could crash while it completed a batch after a column swap, between the error rows of the second decoding and the rows. Those error rows are then stored twice.
+
+## Cost
+
+It is not measured properly: other work kept the 32 AMD EPYC cores at a load average of 120 to 210. One pair of runs loaded 200,000 Debezium events with a 2.5 KB schema from 4 partitions:
+41,200/s at 34.4 µs of gateway CPU each in release 0.3.0, and 45,500/s at 33.9 µs now. The three rounds of `FeedBenchmark`, with no baseline, gave 349,000 to 631,000 JSON records a second,
+15,600 to 18,100 Debezium events, and a median of 52 ms from a send to a query's result.
