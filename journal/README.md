@@ -7,6 +7,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [log-design](log-design.md): How 3M events a second are replicated to two of three disks, and how a shard recovers from empty, old or corrupt ones.
 - [atomic-commit](atomic-commit.md): How a transaction commits in all shards or none, and how many commits the one commit shard takes.
+- [pending-changes](pending-changes.md): How DDL commits together with rows, and what a dead gateway leaves behind.
 - [log-restart](log-restart.md): How a log node serves before it has read its write-ahead log.
 - [idempotency-storage](idempotency-storage.md): Why idempotency keys are on disk, and how full log disks are trimmed.
 - [catalog-and-pins](catalog-and-pins.md): How ZooKeeper stores thousands of catalog versions, and the pins that retain them.
