@@ -168,7 +168,7 @@ public final class CutEvaluator implements AutoCloseable {
         return scan;
     }
 
-    static boolean isRowList(PlanNode plan) {
+    public static boolean isRowList(PlanNode plan) {
         return plan instanceof PlanNode.Values
                 || (plan instanceof PlanNode.Project project && isRowList(project.input()));
     }

@@ -257,7 +257,7 @@ final class BufferedTransaction implements WriteTransaction {
             }
             rows.skipRemainingInput();
             OptionalLong recordedCount = legacy == null
-                    ? history.findRecordedRowCount(rows.getDigest(key))
+                    ? history.findRecordedRowCount(stepCount, rows.getDigest(key))
                     : legacy.findRowCount(rows.findRequestDigest(), null);
             return createWrite(recordedCount.orElseThrow(() -> e), rows.getDigest(key), legacy != null);
         }
@@ -275,8 +275,17 @@ final class BufferedTransaction implements WriteTransaction {
         WriteDigest digest = WriteDigest.of(statementDigest.asLong());
         history.lookUpKeys(cut::getCut);
         LegacyWrite legacy = key == null ? null : LegacyWrite.findWrite(context.getLog(), key);
+        if (legacy != null
+                && legacy.hasConstantRows()
+                && command instanceof WriteCommand.Insert insert
+                && !command.readsTargetRows()
+                && CutEvaluator.isRowList(insert.source())) {
+            // The first releases took more VALUES lists for constant, such as those that cast computed text to a time.
+            return addConstantRows(command, options, key, cut);
+        }
         OptionalLong legacyCount = legacy == null ? OptionalLong.empty() : legacy.findRowCount(statementDigest, null);
-        OptionalLong recordedCount = legacyCount.isPresent() ? legacyCount : history.findRecordedRowCount(digest);
+        OptionalLong recordedCount =
+                legacyCount.isPresent() ? legacyCount : history.findRecordedRowCount(stepCount, digest);
         if (recordedCount.isPresent()) {
             cut.getCut();
             return createWrite(recordedCount.getAsLong(), digest, legacyCount.isPresent());

@@ -61,6 +61,10 @@ record LegacyWrite(LogClient log, IdempotencyKey key, String logKey, RequestRegi
                 key.clientKey(), state, key.table().name());
     }
 
+    boolean hasConstantRows() {
+        return decodeAttempt().cut() == null;
+    }
+
     OptionalLong findCatalogVersion() {
         return decodeAttempt().catalogVersion() instanceof Long version
                 ? OptionalLong.of(version)

@@ -10,15 +10,23 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * What the log keeps for an idempotency key. Only a transaction's first key has the lists; docs/storage-format.md has the format.
+ * What the log keeps for an idempotency key. docs/storage-format.md has the format. The lists of a transaction's first key cover
+ * all of it. Those of a further key have only its own table and DELETE, so that many keys take linear space.
  *
  * @param digest of all statements of the transaction
+ * @param keyedDigest of the write that took the key, whose row count is {@code keyedRowCount}
  * @param contentVersion that of the commit
  * @param tableIds the tables that have received rows
  * @param deletes the DELETE statements that have preceded its loads
  */
 record RecordedOutcome(
-        WriteDigest digest, long contentVersion, List<Long> tableIds, List<Write> writes, List<Delete> deletes) {
+        WriteDigest digest,
+        WriteDigest keyedDigest,
+        long keyedRowCount,
+        long contentVersion,
+        List<Long> tableIds,
+        List<Write> writes,
+        List<Delete> deletes) {
     private static final byte FORMAT_VERSION = 1;
 
     /** @param requestDigest the low bits of {@link WriteDigest#request} */
@@ -34,6 +42,8 @@ record RecordedOutcome(
         }
         return new RecordedOutcome(
                 new WriteDigest(buffer.getLong(), buffer.getLong()),
+                new WriteDigest(buffer.getLong(), buffer.getLong()),
+                Varints.readUnsigned(buffer),
                 Varints.readUnsigned(buffer),
                 readList(buffer, () -> Varints.readUnsigned(buffer)),
                 readList(buffer, () -> new Write(buffer.getInt(), Varints.readUnsigned(buffer))),
@@ -42,8 +52,10 @@ record RecordedOutcome(
 
     byte[] encode() {
         ByteBuffer buffer =
-                ByteBuffer.allocate(2 * Varints.MAX_BYTES * (3 + tableIds.size() + writes.size() + deletes.size()));
+                ByteBuffer.allocate(2 * Varints.MAX_BYTES * (5 + tableIds.size() + writes.size() + deletes.size()));
         buffer.put(FORMAT_VERSION).putLong(digest.request()).putLong(digest.rows());
+        buffer.putLong(keyedDigest.request()).putLong(keyedDigest.rows());
+        Varints.writeUnsigned(buffer, keyedRowCount);
         Varints.writeUnsigned(buffer, contentVersion);
         writeList(buffer, tableIds, tableId -> Varints.writeUnsigned(buffer, tableId));
         writeList(

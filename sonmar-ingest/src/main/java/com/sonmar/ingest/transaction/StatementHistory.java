@@ -2,6 +2,7 @@ package com.sonmar.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +36,15 @@ final class StatementHistory {
     private final List<Write> writes = new ArrayList<>();
     private final NavigableMap<Integer, HashCode> schemaStatements = new TreeMap<>();
     private final List<IdempotencyKey> keys = new ArrayList<>();
+    /** By the step index of a key that has committed, its outcome. */
+    private final NavigableMap<Integer, RecordedOutcome> knownOutcomes = new TreeMap<>();
     /** The number of first {@code keys} that were looked up. */
     private int checkedKeyCount;
 
     private boolean hasSchemaChange;
-    private @Nullable FirstAttempt firstAttempt;
 
     /** @param isLegacyDuplicate whether a release without a commit shard has stored it */
     record Write(int stepIndex, long rowCount, WriteDigest digest, boolean isLegacyDuplicate) {}
-
-    private record FirstAttempt(IdempotencyKey key, RecordedOutcome outcome) {}
 
     StatementHistory(LogClient log) {
         this.log = log;
@@ -84,24 +85,22 @@ final class StatementHistory {
         }
         schemaStatements.tailMap(savepoint).clear();
         checkedKeyCount = Math.min(checkedKeyCount, keys.size());
-        if (firstAttempt != null && firstAttempt.key().stepIndex() >= savepoint) {
-            firstAttempt = null;
-        }
+        knownOutcomes.tailMap(savepoint).clear();
     }
 
     /** Returns whether one of the keys has committed. {@code concurrentWork} runs during the lookup, if one is necessary. */
     boolean lookUpKeys(Runnable concurrentWork) {
-        if (firstAttempt == null && checkedKeyCount < keys.size()) {
+        if (checkedKeyCount < keys.size()) {
             // Only the first key has the row counts, and it may have committed since its own lookup.
             CompletableFuture<Map<String, byte[]>> lookup = log.findOutcomes(
                     Stream.concat(Stream.of(keys.getFirst()), keys.stream().skip(Math.max(1, checkedKeyCount)))
                             .flatMap(key -> listLogKeys(key).stream())
                             .toList());
             concurrentWork.run();
-            recordKnownOutcomes(Futures.getResult(lookup));
+            recordOutcomes(uncheckedKeys, Futures.getResult(lookup));
             checkedKeyCount = keys.size();
         }
-        return firstAttempt != null;
+        return isKnownRetry();
     }
 
     boolean lookUpKeys() {
@@ -116,23 +115,21 @@ final class StatementHistory {
 
     /** {@code outcomesByKey} may also have other transactions' keys. */
     void recordKnownOutcomes(Map<String, byte[]> outcomesByKey) {
-        for (IdempotencyKey key : keys) {
-            for (String logKey : listLogKeys(key)) {
-                if (firstAttempt == null && outcomesByKey.get(logKey) instanceof byte[] outcome) {
-                    firstAttempt = new FirstAttempt(key, RecordedOutcome.decode(outcome));
-                }
-            }
-        }
+        recordOutcomes(keys, outcomesByKey);
     }
 
     boolean isKnownRetry() {
-        return firstAttempt != null;
+        return !knownOutcomes.isEmpty();
     }
 
-    /** Returns the first attempt's row count of the next write, if that is known and had {@code digest}. */
-    OptionalLong findRecordedRowCount(WriteDigest digest) {
+    /** Returns the first attempt's row count of the next write, which is at {@code stepIndex}, if that is known and had {@code digest}. */
+    OptionalLong findRecordedRowCount(int stepIndex, WriteDigest digest) {
+        if (knownOutcomes.get(stepIndex) instanceof RecordedOutcome own
+                && own.keyedDigest().request() == digest.request()) {
+            return OptionalLong.of(own.keyedRowCount());
+        }
         List<RecordedOutcome.Write> recorded =
-                firstAttempt == null ? List.of() : firstAttempt.outcome().writes();
+                isKnownRetry() ? knownOutcomes.firstEntry().getValue().writes() : List.of();
         return writes.size() < recorded.size() && recorded.get(writes.size()).requestDigest() == (int) digest.request()
                 ? OptionalLong.of(recorded.get(writes.size()).rowCount())
                 : OptionalLong.empty();
@@ -158,48 +155,63 @@ final class StatementHistory {
                         (int) writes.get(index).digest().request(), rowCounts.get(index)))
                 .toList();
         Map<String, byte[]> outcomesByKey = new LinkedHashMap<>();
+        int index = 0;
         for (IdempotencyKey key : keys) {
-            byte[] outcome = outcomesByKey.isEmpty()
-                    ? new RecordedOutcome(digest, contentVersion, tableIds, recordedWrites, listDeletes()).encode()
-                    : new RecordedOutcome(digest, contentVersion, List.of(), List.of(), List.of()).encode();
+            while (writes.get(index).stepIndex() < key.stepIndex()) {
+                index++;
+            }
+            boolean isFirst = outcomesByKey.isEmpty();
+            byte[] outcome = new RecordedOutcome(
+                            digest,
+                            writes.get(index).digest(),
+                            rowCounts.get(index),
+                            contentVersion,
+                            tableIds.stream()
+                                    .filter(tableId ->
+                                            isFirst || tableId == key.table().id())
+                                    .toList(),
+                            isFirst ? recordedWrites : List.of(),
+                            listDeletes(isFirst ? keys : List.of(key)))
+                    .encode();
             listLogKeys(key).forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
         }
         return outcomesByKey;
     }
 
     /**
-     * Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone.
+     * Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone. A retry may omit
+     * statements if each of its own is a write with a committed key, since nothing that it asks for is then missing.
      *
-     * @param reportedWriteCount the number of first writes whose row counts the client has received
      * @param areRowsStored tells whether a DELETE has left all of the given number of rows
      */
-    CommitOutcome getRecordedOutcome(Catalog freshCatalog, int reportedWriteCount, LongPredicate areRowsStored) {
-        IdempotencyKey key = requireNonNull(firstAttempt).key();
-        RecordedOutcome outcome = firstAttempt.outcome();
-        if (!outcome.digest().matches(computeDigest()) || outcome.writes().size() != writes.size()) {
-            throw key.createReuseError();
+    CommitOutcome getRecordedOutcome(Catalog freshCatalog, LongPredicate areRowsStored) {
+        List<IdempotencyKey> knownKeys = keys.stream()
+                .filter(key -> knownOutcomes.containsKey(key.stepIndex()))
+                .toList();
+        RecordedOutcome first = knownOutcomes.firstEntry().getValue();
+        List<Long> rowCounts;
+        if (first.digest().matches(computeDigest()) && first.writes().size() == writes.size()) {
+            rowCounts =
+                    first.writes().stream().map(RecordedOutcome.Write::rowCount).toList();
+        } else if (!hasSchemaChange && writes.stream().allMatch(this::isKeyedDuplicate)) {
+            rowCounts = knownOutcomes.values().stream()
+                    .map(RecordedOutcome::keyedRowCount)
+                    .toList();
+        } else {
+            throw knownKeys.getFirst().createReuseError();
         }
-        if (!keys.stream().allMatch(IdempotencyKey::isUnique)) {
-            checkNotTruncated(key, outcome, freshCatalog);
-            if (hasRepeatedDelete(outcome)
-                    && !areRowsStored.test(outcome.writes().stream()
-                            .mapToLong(RecordedOutcome.Write::rowCount)
-                            .sum())) {
-                throw key.createRemovedRowsError("this session has repeated the DELETE before it");
+        Supplier<Boolean> hasAllRows = Suppliers.memoize(() ->
+                areRowsStored.test(rowCounts.stream().mapToLong(Long::longValue).sum()));
+        for (IdempotencyKey key : knownKeys) {
+            if (!key.isUnique()) {
+                RecordedOutcome outcome = requireNonNull(knownOutcomes.get(key.stepIndex()));
+                checkNotTruncated(key, outcome, freshCatalog);
+                if (hasRepeatedDelete(key, outcome) && !hasAllRows.get()) {
+                    throw key.createRemovedRowsError("this session has repeated the DELETE before it");
+                }
             }
         }
-        for (int index = 0; index < reportedWriteCount; index++) {
-            // No retry could report another count for a write before the key.
-            if (writes.get(index).stepIndex() >= key.stepIndex()
-                    && writes.get(index).rowCount()
-                            != outcome.writes().get(index).rowCount()) {
-                throw SqlState.SERIALIZATION_FAILURE.toException(
-                        "a concurrent attempt with idempotency key \"%s\" has committed this transaction with other row counts; a retry reports them",
-                        key.clientKey());
-            }
-        }
-        return new CommitOutcome(
-                outcome.writes().stream().map(RecordedOutcome.Write::rowCount).toList(), key.clientKey());
+        return new CommitOutcome(rowCounts, knownKeys.getFirst().clientKey());
     }
 
     /** Returns the outcome if an earlier release has stored a write. It did not record what else that transaction had applied. */
@@ -229,15 +241,30 @@ final class StatementHistory {
         }
     }
 
-    private boolean hasRepeatedDelete(RecordedOutcome outcome) {
-        return listDeletes().stream()
+    private void recordOutcomes(List<IdempotencyKey> lookedUpKeys, Map<String, byte[]> outcomesByKey) {
+        for (IdempotencyKey key : lookedUpKeys) {
+            for (String logKey : listLogKeys(key)) {
+                if (outcomesByKey.get(logKey) instanceof byte[] outcome) {
+                    knownOutcomes.putIfAbsent(key.stepIndex(), RecordedOutcome.decode(outcome));
+                }
+            }
+        }
+    }
+
+    private boolean isKeyedDuplicate(Write write) {
+        return knownOutcomes.get(write.stepIndex()) instanceof RecordedOutcome outcome
+                && outcome.keyedDigest().matches(write.digest());
+    }
+
+    private static boolean hasRepeatedDelete(IdempotencyKey key, RecordedOutcome outcome) {
+        return listDeletes(List.of(key)).stream()
                 .anyMatch(delete -> outcome.deletes().stream()
                         .anyMatch(first ->
                                 first.digest() == delete.digest() && first.executionId() != delete.executionId()));
     }
 
-    private List<RecordedOutcome.Delete> listDeletes() {
-        return keys.stream()
+    private static List<RecordedOutcome.Delete> listDeletes(List<IdempotencyKey> loadKeys) {
+        return loadKeys.stream()
                 .map(IdempotencyKey::precedingDelete)
                 .filter(Objects::nonNull)
                 .map(delete -> new RecordedOutcome.Delete(delete.digest().asLong(), delete.executionId()))

@@ -32,7 +32,7 @@ record TransactionCommit(
             return runAtFreshCut(_ -> legacyOutcome);
         }
         // A duplicate need not block the catalog.
-        if (terms.editSource == null ? history.isKnownRetry() : history.lookUpKeys()) {
+        if ((terms.editSource != null || history.isKnownRetry()) && history.lookUpKeys()) {
             return runAtFreshCut(cut -> getRecordedOutcome(cut, reportedWriteCount));
         }
         List<Long> rowCounts = List.of();

@@ -107,7 +107,7 @@ class IdempotentRetryTest extends WriteFixture {
     @Test
     void aKeyWithOtherStatementsIsRefused() {
         replaceCounters(gateway);
-        assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(COUNTERS, 2), WITH_KEY));
+        assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(COUNTERS, 3), WITH_KEY));
         try (WriteTransaction transaction = gateway.beginTransaction()) {
             transaction.add(DELETE_ALL, NO_KEY);
             transaction.add(createLoad(COUNTERS, 2), WITH_KEY);
@@ -118,7 +118,7 @@ class IdempotentRetryTest extends WriteFixture {
     }
 
     @Test
-    void eachOfSeveralKeysIsRecorded() {
+    void eachOfSeveralKeysCanBeRetriedAloneButNotBesideANewOne() {
         WriteOptions second = new WriteOptions("UTC", "key-2");
         for (int attempt = 0; attempt < 2; attempt++) {
             try (WriteTransaction transaction = gateway.beginTransaction()) {
@@ -127,7 +127,13 @@ class IdempotentRetryTest extends WriteFixture {
                 assertThat(transaction.commit(0).rowCounts()).containsExactly(1L, 2L);
             }
         }
-        assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(EVENTS, 2), second));
+        assertThat(gateway.execute(createLoad(EVENTS, 2), second)).isEqualTo(new CommitOutcome(List.of(2L), "key-2"));
+        assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(EVENTS, 1), second));
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            transaction.add(createLoad(EVENTS, 2), second);
+            transaction.add(createLoad(EVENTS, 4), new WriteOptions("UTC", "key-3"));
+            assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> transaction.commit(0));
+        }
         assertThat(cluster.readRows(EVENTS)).hasSize(3);
     }
 

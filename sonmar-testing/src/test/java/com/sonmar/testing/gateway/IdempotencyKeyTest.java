@@ -130,7 +130,7 @@ class IdempotencyKeyTest {
         for (int attempt = 0; attempt < 3; attempt++) {
             client.execute("BEGIN; TRUNCATE reloaded; " + load + "; COMMIT");
         }
-        client.assertFails("22023", load);
+        client.execute(load);
         client.assertFails("22023", "BEGIN; TRUNCATE reloaded; " + load + ", (3); COMMIT");
 
         assertThat(client.queryValue("SELECT array_agg(id ORDER BY id) FROM reloaded"))
@@ -301,8 +301,7 @@ class IdempotencyKeyTest {
     @Test
     void retryAfterAlterTableMayHaveAnotherOffsetAndComments() throws SQLException {
         client.execute("CREATE TABLE stock (id integer PRIMARY KEY, n integer); INSERT INTO stock VALUES (1, 0)");
-        client.execute(SET_KEY + "UPDATE stock SET n = n + 1");
-        client.execute("ALTER TABLE stock ADD note text; " + SET_KEY);
+        client.execute(SET_KEY + "UPDATE stock SET n = n + 1; ALTER TABLE stock ADD note text; " + SET_KEY);
 
         assertThat(client.execute("/* trace 17 */ update stock\n SET n=n+1")).isOne();
 
