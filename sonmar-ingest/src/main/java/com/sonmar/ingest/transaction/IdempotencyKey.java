@@ -37,11 +37,11 @@ record IdempotencyKey(
         return isUnique() ? clientKey : table.id() + ":" + clientKey;
     }
 
-    /** Returns the keys in the log. The DDL of a retry may give the table another ID, so with DDL its name is a scope too. */
-    List<String> listLogKeys(boolean hasSchemaChange) {
-        return hasSchemaChange && !isUnique()
-                ? List.of(getScopedKey(), "name:" + table.name().length() + ":" + table.name() + ":" + clientKey)
-                : List.of(getScopedKey());
+    /** Returns the keys in the log. A retry may find another table under the name, or the table under another name. */
+    List<String> listLogKeys() {
+        return isUnique()
+                ? List.of(clientKey)
+                : List.of(getScopedKey(), "name:" + table.name().length() + ":" + table.name() + ":" + clientKey);
     }
 
     SonmarException createReuseError() {

@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +63,10 @@ final class StatementHistory {
 
     void addSchemaStatement(int stepIndex, HashCode digest) {
         schemaStatements.put(stepIndex, digest);
-        checkedKeyCount = 0;
     }
 
     void markSchemaChange() {
         hasSchemaChange = true;
-        checkedKeyCount = 0;
     }
 
     void addKey(IdempotencyKey key) {
@@ -91,11 +88,13 @@ final class StatementHistory {
     /** Returns whether one of the keys has committed. {@code concurrentWork} runs during the lookup, if one is necessary. */
     boolean lookUpKeys(Runnable concurrentWork) {
         if (checkedKeyCount < keys.size()) {
-            // Only the first key has the row counts, and it may have committed since its own lookup.
-            CompletableFuture<Map<String, byte[]>> lookup = log.findOutcomes(
-                    Stream.concat(Stream.of(keys.getFirst()), keys.stream().skip(Math.max(1, checkedKeyCount)))
-                            .flatMap(key -> listLogKeys(key).stream())
-                            .toList());
+            // Only the first key has all row counts, and it may have committed since its own lookup.
+            List<IdempotencyKey> uncheckedKeys =
+                    new ArrayList<>(keys.subList(Math.max(1, checkedKeyCount), keys.size()));
+            uncheckedKeys.add(keys.getFirst());
+            CompletableFuture<Map<String, byte[]>> lookup = log.findOutcomes(uncheckedKeys.stream()
+                    .flatMap(key -> key.listLogKeys().stream())
+                    .toList());
             concurrentWork.run();
             recordOutcomes(uncheckedKeys, Futures.getResult(lookup));
             checkedKeyCount = keys.size();
@@ -173,7 +172,7 @@ final class StatementHistory {
                             isFirst ? recordedWrites : List.of(),
                             listDeletes(isFirst ? keys : List.of(key)))
                     .encode();
-            listLogKeys(key).forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
+            key.listLogKeys().forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
         }
         return outcomesByKey;
     }
@@ -182,9 +181,10 @@ final class StatementHistory {
      * Returns the first attempt's outcome, or throws if it had other statements, or if its rows are known to be gone. A retry may omit
      * statements if each of its own is a write with a committed key, since nothing that it asks for is then missing.
      *
+     * @param reportedWriteCount the number of first writes whose row counts the client has received
      * @param areRowsStored tells whether a DELETE has left all of the given number of rows
      */
-    CommitOutcome getRecordedOutcome(Catalog freshCatalog, LongPredicate areRowsStored) {
+    CommitOutcome getRecordedOutcome(Catalog freshCatalog, int reportedWriteCount, LongPredicate areRowsStored) {
         List<IdempotencyKey> knownKeys = keys.stream()
                 .filter(key -> knownOutcomes.containsKey(key.stepIndex()))
                 .toList();
@@ -211,6 +211,7 @@ final class StatementHistory {
                 }
             }
         }
+        checkReportedCounts(knownKeys.getFirst(), rowCounts.subList(0, Math.min(reportedWriteCount, rowCounts.size())));
         return new CommitOutcome(rowCounts, knownKeys.getFirst().clientKey());
     }
 
@@ -243,10 +244,22 @@ final class StatementHistory {
 
     private void recordOutcomes(List<IdempotencyKey> lookedUpKeys, Map<String, byte[]> outcomesByKey) {
         for (IdempotencyKey key : lookedUpKeys) {
-            for (String logKey : listLogKeys(key)) {
+            for (String logKey : key.listLogKeys()) {
                 if (outcomesByKey.get(logKey) instanceof byte[] outcome) {
                     knownOutcomes.putIfAbsent(key.stepIndex(), RecordedOutcome.decode(outcome));
                 }
+            }
+        }
+    }
+
+    private void checkReportedCounts(IdempotencyKey key, List<Long> recordedCounts) {
+        for (int index = 0; index < recordedCounts.size(); index++) {
+            // No retry could report another count for a write before the key.
+            if (writes.get(index).stepIndex() >= key.stepIndex()
+                    && writes.get(index).rowCount() != recordedCounts.get(index)) {
+                throw SqlState.SERIALIZATION_FAILURE.toException(
+                        "a concurrent attempt with idempotency key \"%s\" has committed this transaction with other row counts; a retry reports them",
+                        key.clientKey());
             }
         }
     }
@@ -270,10 +283,6 @@ final class StatementHistory {
                 .map(delete -> new RecordedOutcome.Delete(delete.digest().asLong(), delete.executionId()))
                 .distinct()
                 .toList();
-    }
-
-    private List<String> listLogKeys(IdempotencyKey key) {
-        return key.listLogKeys(hasSchemaChange || !schemaStatements.isEmpty());
     }
 
     private WriteDigest computeDigest() {

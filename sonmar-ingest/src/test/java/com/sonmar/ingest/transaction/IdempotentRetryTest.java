@@ -185,6 +185,19 @@ class IdempotentRetryTest extends WriteFixture {
     }
 
     @Test
+    void retryAfterItsTableWasReplacedIsNotAppliedAgain() {
+        gateway.execute(createLoad(EVENTS, 5), WITH_KEY);
+        TableDefinition replacement = EVENTS.withIdentity(9, "events");
+        cluster.setTables(EVENTS.withIdentity(EVENTS.id(), "former"), replacement);
+        assertThat(gateway.execute(createLoad(replacement, 5), WITH_KEY).isDuplicate())
+                .isTrue();
+        cluster.setTables(replacement);
+        assertFails(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> gateway.execute(createLoad(replacement, 5), WITH_KEY));
+        assertThat(cluster.readRows(replacement)).isEmpty();
+    }
+
+    @Test
     void aUniqueKeyIsADuplicateAfterItsTableIsReplaced() {
         WriteOptions unique = new WriteOptions("UTC", "sonmar-unique:1");
         gateway.execute(createLoad(EVENTS, 5), unique);
