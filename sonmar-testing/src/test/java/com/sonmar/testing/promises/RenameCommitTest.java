@@ -88,7 +88,8 @@ class RenameCommitTest extends TwoSessionFixture {
                 "ALTER TABLE source ADD m bigint; ALTER TABLE source DROP n; ALTER TABLE source RENAME m TO n"
             })
     void refusesALateValueOfAReplacedColumn(String migration) throws SQLException {
-        String write = "BEGIN;" + SET_KEY + "INSERT INTO source (id, n) VALUES (2, 20);";
+        String write = "BEGIN; SET sonmar.idempotency_key = '%s'; INSERT INTO source (id, n) VALUES (2, 20);"
+                .formatted(migration);
         first.execute(write);
         second.execute(migration);
         first.assertFails("40001", "COMMIT");
