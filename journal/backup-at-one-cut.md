@@ -24,6 +24,8 @@ The row limit had two jobs: it bounded memory, and it committed a backlog in ste
 Append-only rows already streamed into files. A keyed shard is now read in passes, and a pass writes deletion vectors for the files of earlier passes, so one snapshot can add a file
 with its vector. The count stops at three quarters of a pass, so that a slightly fuller shard does not get a second, tiny file.
 
+One keyed commit of 20M changes to 15M keys (813 MiB in segments, 4 shards) became one snapshot of 16 files with the right rows, on a tiering node with a heap of 512 MiB.
+
 Trimmed records cannot be searched, so each backup stores its cut as a small object. A log of an earlier release has no cuts: its backlog is one round.
 
 Two wrong guesses, both about `TRUNCATE`:
