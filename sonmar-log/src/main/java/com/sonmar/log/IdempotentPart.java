@@ -1,7 +1,7 @@
 package com.sonmar.log;
 
 /**
- * One part of a request with an idempotency key. A shard commits each part once, and remembers it for an hour.
+ * One part of a request with an idempotency key, as releases before 0.4.0 committed it. Its shard remembers it for an hour.
  *
  * @param minPosition no attempt of the request can be before this position, so the leader does not search older keys
  */

@@ -7,7 +7,7 @@ public interface LogReader {
     int getShardCount();
 
     /**
-     * Returns committed ends that include every append acknowledged, and every round completed, before this call.
+     * Returns committed ends that include every commit acknowledged, and every round completed, before this call.
      * Callers that wait share the next round; none joins a round in flight.
      */
     CompletableFuture<CutRound> runCutRound();

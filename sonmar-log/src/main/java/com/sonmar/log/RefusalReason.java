@@ -4,18 +4,18 @@ import com.sonmar.common.error.SqlState;
 
 /** Why a commit was definitely not written. */
 public enum RefusalReason {
-    /** The request's catalog version is below the shard's barrier version. */
+    /** The request's catalog version is below the last barrier's. */
     STALE_CATALOG(SqlState.SERIALIZATION_FAILURE),
-    /** The condition of a conditional append does not hold. */
+    /** A {@link CommitCondition} does not hold. */
     CONFLICT(SqlState.SERIALIZATION_FAILURE),
     /** A register's stored version is not the one before the request's. */
     STALE_REGISTER(SqlState.SERIALIZATION_FAILURE),
     /** A part is below its shard's floor, and must be staged again. */
     EXPIRED_PARTS(SqlState.SERIALIZATION_FAILURE),
     DISK_FULL(SqlState.DISK_FULL),
-    /** The payload exceeds {@link LogClient#MAX_PAYLOAD_BYTES}. */
+    /** The encoded request exceeds {@link LogClient#MAX_PAYLOAD_BYTES}. */
     TOO_LARGE(SqlState.PROGRAM_LIMIT_EXCEEDED),
-    /** No leader accepted the entry before the timeout. */
+    /** No leader accepted the request before the timeout. */
     UNAVAILABLE(SqlState.CANNOT_CONNECT_NOW);
 
     private final SqlState state;

@@ -26,7 +26,7 @@ public final class BucketRouter {
         return buckets;
     }
 
-    /** Returns the hash of each row's primary key, for conditional appends. */
+    /** Returns the hash of each row's primary key, for the conditions of commits. */
     public static long[] getKeyHashes(TableDefinition table, Batch rows) {
         return VectorHashes.hashRows(rows.selectColumns(table.primaryKey()).columns(), rows.rowCount());
     }

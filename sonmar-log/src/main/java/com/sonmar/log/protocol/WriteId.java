@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** The identity by which a leader detects a repeated append. */
+/** The identity by which a leader detects a repeated write. */
 public sealed interface WriteId {
     /** The largest encoded size. */
     int MAX_BYTES = 25;
