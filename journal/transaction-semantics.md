@@ -31,6 +31,10 @@ PostgreSQL makes them wait. Here a paused gateway must delay no writer, so there
 The last option gives PostgreSQL's result for an append-only table, and is used there. It costs one more barrier. In a keyed table a concurrent `UPDATE` stores a whole row that it derived from a removed one,
 and its log entry looks like any upsert. So keyed tables, and tables that are dropped and created again, use the second option. For a message without `BEGIN` this is a new `40001`; `TRUNCATE t; COMMIT; ...` has the former behavior.
 
+The first version gave each table its own boundary. A tester, which is a model, showed that `TRUNCATE a, k` then kept a concurrent transaction's row in `a` and removed it from `k`. The missing rule was that a
+transaction has one position among the concurrent writes. It now has at most one boundary, and uses it only if a table that it reloads has changed; the other tables that it reads or empties must then be unchanged since the boundary.
+One difference from PostgreSQL remains: a concurrent `INSERT INTO a SELECT ... FROM a` read the rows that are about to be truncated, and its rows are kept like any others.
+
 A table that the transaction has read and then removes must be unchanged since the read. The commit shard forgets old writes, so the gateway first checks the log up to a fresh cut, and sends a condition since that cut.
 
 ## What no protocol can remove
@@ -50,6 +54,9 @@ One transaction avoids all three. Inside `BEGIN`, a statement before the key rep
 A checker of concurrent, retried transactions on a real cluster found two faults in about 14,000 statements. In both, the first attempt's `COMMIT` arrived while its retry's block was open.
 The retry found only its second key, whose outcome has no row counts, and failed with `22023`; every lookup now includes the first key. And it succeeded although it had reported
 other row counts than the recorded ones; that is now `40001`, and the next retry reports the recorded counts.
+
+The same tester found three ways in which a transaction lost its key or hid its outcome. `CREATE TABLE IF NOT EXISTS ... AS` discarded the key when the first attempt's table existed; it now adds a write of no rows.
+`ROLLBACK TO` did not give back a key that was set before `BEGIN`. And a retry whose own DDL had made a name invalid failed with `42P07` or `42P01`; if its key is known by then, the error is `55000` and says that it was applied.
 
 ## Costs
 

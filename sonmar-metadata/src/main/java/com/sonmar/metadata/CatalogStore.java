@@ -70,9 +70,6 @@ public interface CatalogStore {
     /** Returns an ID that no table or object has, for a table whose rows are staged before a later version creates it. */
     long reserveTableId();
 
-    /** Throws the SQLSTATE 53200 that {@link #editCatalog} would give now for {@code edits}. */
-    void checkRoom(List<CatalogEdit> edits);
-
     /** Sets a table's flag, which is not a content change, and returns the new catalog. */
     Catalog setTieringPaused(long tableId, boolean paused);
 

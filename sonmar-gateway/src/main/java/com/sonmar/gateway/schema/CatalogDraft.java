@@ -9,10 +9,9 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A catalog version with edits that are not committed. Each edit counts as one version, as it will in the commit. */
 final class CatalogDraft {
@@ -20,10 +19,10 @@ final class CatalogDraft {
     static final long UNCOMMITTED_VERSION = Long.MAX_VALUE;
 
     private final SystemTables systemTables;
-    private final Map<Long, TruncateBoundary> boundariesByTableId = new HashMap<>();
     private final List<CatalogEdit> edits = new ArrayList<>();
     private Catalog catalog;
     private boolean isPreview;
+    private @Nullable TruncateBoundary boundary;
 
     CatalogDraft(Catalog base, SystemTables systemTables) {
         catalog = base;
@@ -54,19 +53,19 @@ final class CatalogDraft {
         return catalog.getVersion() + 1;
     }
 
-    /** Makes a later TRUNCATE of the boundary's table keep the log entries after it. */
-    void addBoundary(TruncateBoundary boundary) {
-        boundariesByTableId.put(boundary.table().getTableId(), boundary);
+    /** Makes a later TRUNCATE of the boundary's tables keep the log entries after it. */
+    void setBoundary(TruncateBoundary boundary) {
+        this.boundary = boundary;
     }
 
     /** @param endPositions see {@link SchemaEditor} */
     void truncateTable(long tableId, Supplier<List<Long>> endPositions) {
         TableEntry entry = catalog.getTable(tableId);
-        TruncateBoundary boundary = boundariesByTableId.get(tableId);
-        long version = boundary != null ? boundary.contentVersion() : getNextVersion();
+        TruncateBoundary kept = boundary != null && boundary.hasTable(tableId) ? boundary : null;
+        long version = kept != null ? kept.contentVersion() : getNextVersion();
         applyEdit(CatalogEdit.forTable(new TableEntry(
                 entry.definition().withTruncateVersion(isPreview ? UNCOMMITTED_VERSION : version),
-                boundary != null ? boundary.table().cut().positions() : endPositions.get(),
+                kept != null ? kept.getCut().positions() : endPositions.get(),
                 null,
                 entry.tieringPaused())));
     }

@@ -25,9 +25,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +42,6 @@ public final class PendingSchemaChanges {
     private final CutResolver cuts;
     private final SystemTables systemTables;
     private final User user;
-    private final TableChangeDetector detector;
     private final RemovalGuard removalGuard;
     private final List<Step> steps = new ArrayList<>();
 
@@ -49,8 +51,8 @@ public final class PendingSchemaChanges {
     /** The tables that the transaction has read or written, also its new ones. */
     private final Set<Long> usedTableIds = new HashSet<>();
 
-    /** The boundaries whose log entries the running commit has pinned. */
-    private final Map<TruncateBoundary, PinnedCut> pinsByBoundary = new HashMap<>();
+    /** The boundary, while the commit runs. */
+    private RemovalGuard.@Nullable PinnedBoundary pinnedBoundary;
 
     /** The number of steps that precede the last read of stored rows. */
     private int stepCountAtLastRead;
@@ -58,7 +60,10 @@ public final class PendingSchemaChanges {
     private @Nullable Preview preview;
 
     /** @param changedTables the committed tables that the change edited when it first ran */
-    private record Step(SchemaChange change, List<TableRead> changedTables, List<TruncateBoundary> boundaries) {}
+    private record Step(
+            SchemaChange change,
+            List<TableRead> changedTables,
+            @Nullable TruncateBoundary boundary) {}
 
     /** {@code catalog} is {@code base} after all steps. */
     private record Preview(Catalog base, Catalog catalog) {}
@@ -69,7 +74,6 @@ public final class PendingSchemaChanges {
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
-        this.detector = detector;
         removalGuard = new RemovalGuard(detector);
     }
 
@@ -129,8 +133,7 @@ public final class PendingSchemaChanges {
                 .flatMap(id -> TableRead.findTable(cut, id).stream())
                 .toList();
         if (!editedIds.isEmpty()) {
-            steps.add(new Step(
-                    change, changedTables, isTruncate && !isLast ? createBoundaries(changedTables) : List.of()));
+            steps.add(new Step(change, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -138,21 +141,24 @@ public final class PendingSchemaChanges {
         return changedTables.stream().map(TableRead::getTableId).toList();
     }
 
-    private List<TruncateBoundary> createBoundaries(List<TableRead> truncatedTables) {
+    /** A transaction has at most one, since it has one position among the concurrent writes. */
+    private @Nullable TruncateBoundary createBoundary(List<TableRead> truncatedTables) {
         Set<Long> changedIds = mapFirstChanges(steps).keySet();
         List<TableRead> tables = truncatedTables.stream()
                 .filter(table -> !table.entry().definition().isKeyed()
                         && !changedIds.contains(table.getTableId())
                         && !removalGuard.hasRead(table.getTableId()))
                 .toList();
-        if (tables.isEmpty()) {
-            return List.of();
+        if (tables.isEmpty() || findBoundary().isPresent()) {
+            return null;
         }
         long contentVersion = store.addContentVersion().getContentVersion();
         cuts.publish(contentVersion);
-        return tables.stream()
-                .map(table -> new TruncateBoundary(table, contentVersion))
-                .toList();
+        return new TruncateBoundary(tables, contentVersion);
+    }
+
+    private Optional<TruncateBoundary> findBoundary() {
+        return steps.stream().map(Step::boundary).filter(Objects::nonNull).findFirst();
     }
 
     /** Returns, by ID, each committed table that one of {@code steps} edits, at the first such step. */
@@ -186,7 +192,6 @@ public final class PendingSchemaChanges {
 
     /** Applies all steps atomically, and returns when every gateway's next cut shows them. */
     public void commitAlone() {
-        pinBoundaries();
         try {
             publishChange(cuts, store.editCatalog(this::createEdits));
         } catch (SonmarException e) {
@@ -200,23 +205,18 @@ public final class PendingSchemaChanges {
 
     /** Makes the commit of {@code writes} apply all steps. */
     public void attachToCommit(WriteTransaction writes) {
-        pinBoundaries();
+        findBoundary().ifPresent(this::pinBoundary);
         writes.setSchemaChange(this::createEdits);
         writes.setConditions(this::createConditions);
     }
 
-    /** An idle transaction holds no pin. If a boundary has expired meanwhile, its table must be unchanged instead. */
-    private void pinBoundaries() {
-        for (Step step : steps) {
-            for (TruncateBoundary boundary : step.boundaries()) {
-                try {
-                    pinsByBoundary.put(
-                            boundary, cuts.resolveRetainedCut(boundary.table().cut()));
-                } catch (SonmarException e) {
-                    if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
-                        throw e;
-                    }
-                }
+    /** An idle transaction holds no pin. If the boundary has expired meanwhile, its tables must be unchanged instead. */
+    private void pinBoundary(TruncateBoundary boundary) {
+        try {
+            pinnedBoundary = new RemovalGuard.PinnedBoundary(boundary, cuts.resolveRetainedCut(boundary.getCut()));
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
             }
         }
     }
@@ -245,63 +245,49 @@ public final class PendingSchemaChanges {
         rollBackTo(0);
         usedTablesById.clear();
         usedTableIds.clear();
-        pinsByBoundary.values().forEach(PinnedCut::close);
-        pinsByBoundary.clear();
+        if (pinnedBoundary != null) {
+            pinnedBoundary.pin().close();
+            pinnedBoundary = null;
+        }
         removalGuard.clear();
     }
 
     private List<CommitCondition> createConditions() {
         try (PinnedCut fresh = cuts.resolveFreshCut()) {
             Catalog next = getCatalog(fresh);
-            Map<Long, TableRead> changedTablesById = mapFirstChanges(steps);
-            pinsByBoundary
-                    .keySet()
-                    .forEach(boundary ->
-                            changedTablesById.remove(boundary.table().getTableId()));
+            List<TableRead> emptiedTables = mapFirstChanges(steps).values().stream()
+                    .filter(table -> !(findDefinition(next, table.getTableId()) instanceof TableDefinition changed)
+                            || changed.truncateVersion() == CatalogDraft.UNCOMMITTED_VERSION)
+                    .toList();
             Set<Long> idsChangedBeforeRead =
                     mapFirstChanges(steps.subList(0, stepCountAtLastRead)).keySet();
+            Set<Long> replacedIds = emptiedTables.stream()
+                    .map(table -> table.entry().definition())
+                    .filter(table -> isReplaced(table, next, idsChangedBeforeRead.contains(table.id())))
+                    .map(TableDefinition::id)
+                    .collect(Collectors.toSet());
             return removalGuard.createConditions(
-                    fresh,
-                    next,
-                    changedTablesById.values().stream()
-                            .filter(table -> isReplaced(
-                                    table.entry().definition(),
-                                    next,
-                                    idsChangedBeforeRead.contains(table.getTableId())))
-                            .toList());
+                    fresh, new RemovalGuard.Removals(next, emptiedTables, replacedIds), pinnedBoundary);
         }
     }
 
     /**
-     * Returns whether {@code next} has other rows in place of those of {@code table}, or a read has followed their removal. Otherwise
-     * a concurrent write simply precedes the whole transaction.
+     * Returns whether {@code next} has other rows in place of those of {@code emptied}, or a read has followed their removal.
+     * Otherwise a concurrent write simply precedes the whole transaction.
      */
-    private boolean isReplaced(TableDefinition table, Catalog next, boolean isChangedBeforeRead) {
-        TableDefinition changed = findDefinition(next, table.id());
-        if (changed != null) {
-            return changed.truncateVersion() == CatalogDraft.UNCOMMITTED_VERSION
-                    && (isChangedBeforeRead || usedTableIds.contains(table.id()));
-        }
-        return next.findTable(table.name())
+    private boolean isReplaced(TableDefinition emptied, Catalog next, boolean isChangedBeforeRead) {
+        return next.findTable(emptied.id())
+                .or(() -> next.findTable(emptied.name()))
                 .map(successor -> isChangedBeforeRead
                         || usedTableIds.contains(successor.definition().id()))
-                .orElseGet(() -> next.hasRelation(table.name()));
+                .orElseGet(() -> next.hasRelation(emptied.name()));
     }
 
     private List<CatalogEdit> createEdits(Catalog latest) {
         checkNoConcurrentChange(latest);
         removalGuard.checkCatalog(latest);
         CatalogDraft draft = new CatalogDraft(latest, systemTables);
-        for (TruncateBoundary boundary : pinsByBoundary.keySet()) {
-            TableRead table = boundary.table();
-            if (latest.findTable(table.getTableId())
-                    .filter(entry -> !detector.hasCatalogChange(table.entry(), entry))
-                    .isPresent()) {
-                draft.addBoundary(boundary);
-            } else if (!isIndependentOfRows()) {
-                throw RemovalGuard.createConflictError(table);
-            }
-        }
+        removalGuard.findUsedBoundary().ifPresent(draft::setBoundary);
         Supplier<List<Long>> endPositions = Suppliers.memoize(this::readEndPositions);
         for (Step step : steps) {
             int editCount = draft.getEdits().size();

@@ -2,6 +2,7 @@ package com.sonmar.gateway.schema;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -14,8 +15,12 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a transaction's DDL from removing rows that another session writes before the commit. No lock holds that session back, so the
@@ -23,7 +28,9 @@ import java.util.Map;
  *
  * <ul>
  *   <li>A table that the transaction has read, and whose rows, read columns or names it removes, is unchanged since that read.
- *   <li>A table whose rows it replaces without a {@link TruncateBoundary} is unchanged since its first DDL on that table.
+ *   <li>A table whose rows it replaces is unchanged since its first DDL on that table, or else has the {@link TruncateBoundary}.
+ *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads or empties are
+ *       unchanged since the boundary.
  * </ul>
  */
 final class RemovalGuard {
@@ -36,6 +43,20 @@ final class RemovalGuard {
 
     /** The tables of the last conditions, as they were at the conditions' cut. */
     private List<TableRead> checkedTables = List.of();
+
+    private @Nullable TruncateBoundary usedBoundary;
+
+    /**
+     * What the transaction's DDL does to committed tables.
+     *
+     * @param next the catalog after it
+     * @param emptiedTables those that it truncates or drops, each at the first statement that changed it
+     * @param replacedIds those of them that get other rows under their names, or whose removal a read has followed
+     */
+    record Removals(Catalog next, List<TableRead> emptiedTables, Set<Long> replacedIds) {}
+
+    /** A boundary whose log entries {@code pin} retains. */
+    record PinnedBoundary(TruncateBoundary boundary, PinnedCut pin) {}
 
     RemovalGuard(TableChangeDetector detector) {
         this.detector = detector;
@@ -55,23 +76,31 @@ final class RemovalGuard {
         }
     }
 
-    /**
-     * Throws SQLSTATE 40001 unless the conditions hold at {@code fresh}, and returns them as of that cut.
-     *
-     * @param next the catalog of {@code fresh} after the transaction's DDL
-     * @param replacedTables the tables whose rows it replaces, each at the first statement that changed it
-     */
-    List<CommitCondition> createConditions(PinnedCut fresh, Catalog next, List<TableRead> replacedTables) {
-        List<TableRead> guarded = new ArrayList<>(replacedTables);
+    /** Throws SQLSTATE 40001 unless the conditions hold at {@code fresh}, and returns them as of that cut. */
+    List<CommitCondition> createConditions(PinnedCut fresh, Removals removals, @Nullable PinnedBoundary pinned) {
+        List<TableRead> guarded = new ArrayList<>(removals.emptiedTables());
+        guarded.removeIf(table -> !removals.replacedIds().contains(table.getTableId()));
+        usedBoundary = pinned != null && needsBoundary(pinned.boundary(), fresh, removals) ? pinned.boundary() : null;
+        if (pinned != null && usedBoundary != null) {
+            TruncateBoundary boundary = usedBoundary;
+            guarded.removeIf(table -> boundary.hasTable(table.getTableId()));
+            Set<Long> emptiedIds = new HashSet<>();
+            removals.emptiedTables().forEach(table -> emptiedIds.add(table.getTableId()));
+            for (long tableId : Sets.union(emptiedIds, readsByTableId.keySet())) {
+                if (!boundary.hasTable(tableId)) {
+                    guarded.add(TableRead.findTable(pinned.pin(), tableId)
+                            .orElseThrow(
+                                    () -> createConflictError(boundary.tables().getFirst())));
+                }
+            }
+        }
         for (TableRead read : readsByTableId.values()) {
-            if (removesReadValues(fresh.getCatalog(), next, read.getTableId())) {
+            if (removesReadValues(fresh.getCatalog(), removals.next(), read.getTableId())) {
                 guarded.add(read);
             }
         }
         checkedTables = guarded.stream()
-                .map(earlier -> TableRead.findTable(fresh, earlier.getTableId())
-                        .filter(later -> detector.isUnchanged(earlier, later))
-                        .orElseThrow(() -> createConflictError(earlier)))
+                .map(earlier -> findUnchanged(earlier, fresh).orElseThrow(() -> createConflictError(earlier)))
                 .toList();
         return checkedTables.stream()
                 .map(table -> new CommitCondition(
@@ -79,9 +108,16 @@ final class RemovalGuard {
                 .toList();
     }
 
+    /** Returns the boundary that the last conditions rely on, if any. */
+    Optional<TruncateBoundary> findUsedBoundary() {
+        return Optional.ofNullable(usedBoundary);
+    }
+
     /** Throws SQLSTATE 40001 for the changes up to {@code latest} that the log's conditions do not cover. */
     void checkCatalog(Catalog latest) {
-        for (TableRead table : checkedTables) {
+        List<TableRead> tables = new ArrayList<>(checkedTables);
+        findUsedBoundary().ifPresent(boundary -> tables.addAll(boundary.tables()));
+        for (TableRead table : tables) {
             if (latest.findTable(table.getTableId())
                     .filter(entry -> !detector.hasCatalogChange(table.entry(), entry))
                     .isEmpty()) {
@@ -106,6 +142,22 @@ final class RemovalGuard {
         readsByTableId.clear();
         readColumnIds.clear();
         checkedTables = List.of();
+        usedBoundary = null;
+    }
+
+    /** Returns whether the transaction replaces the rows of a table of {@code boundary} that has changed, and drops none of them. */
+    private boolean needsBoundary(TruncateBoundary boundary, PinnedCut fresh, Removals removals) {
+        return boundary.tables().stream()
+                        .allMatch(table ->
+                                removals.next().findTable(table.getTableId()).isPresent())
+                && boundary.tables().stream()
+                        .anyMatch(table -> removals.replacedIds().contains(table.getTableId())
+                                && findUnchanged(table, fresh).isEmpty());
+    }
+
+    /** Returns the table at {@code fresh}, if it is unchanged. */
+    private Optional<TableRead> findUnchanged(TableRead earlier, PinnedCut fresh) {
+        return TableRead.findTable(fresh, earlier.getTableId()).filter(later -> detector.isUnchanged(earlier, later));
     }
 
     private boolean removesReadValues(Catalog committed, Catalog next, long tableId) {
@@ -128,7 +180,7 @@ final class RemovalGuard {
                         readColumnIds.containsEntry(tableId, column.id()) && !keptColumnIds.contains(column.id()));
     }
 
-    static SonmarException createConflictError(TableRead table) {
+    private static SonmarException createConflictError(TableRead table) {
         return SqlState.SERIALIZATION_FAILURE.toException(
                 "cannot drop, truncate or replace table \"%s\" or its column: another session has changed its rows since this transaction read, truncated or dropped it, or that was more than cut.retention ago",
                 table.entry().definition().name());

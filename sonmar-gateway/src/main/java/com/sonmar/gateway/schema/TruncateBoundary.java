@@ -1,10 +1,21 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.union.Cut;
+import java.util.List;
+
 /**
- * The point in the log at which a TRUNCATE of an append-only table ran. The commit removes only the entries before it, so it keeps the
- * rows that other sessions append meanwhile, as PostgreSQL does by making them wait. In a keyed table, a concurrent UPDATE would
- * restore a removed row that way.
+ * The point in the log at which a transaction first truncated append-only tables. Its commit can remove only the entries before
+ * that point, and so keep the rows that other sessions append meanwhile, as PostgreSQL does by making them wait. In a keyed table,
+ * a concurrent UPDATE would restore a removed row that way.
  *
- * @param table the table at a cut before the barrier of {@code contentVersion}
+ * @param tables at one cut, which precedes the barrier of {@code contentVersion}; not empty
  */
-record TruncateBoundary(TableRead table, long contentVersion) {}
+record TruncateBoundary(List<TableRead> tables, long contentVersion) {
+    Cut getCut() {
+        return tables.getFirst().cut();
+    }
+
+    boolean hasTable(long tableId) {
+        return tables.stream().anyMatch(table -> table.getTableId() == tableId);
+    }
+}

@@ -282,22 +282,12 @@ final class PlannedStatement implements SessionStatement {
             try {
                 cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
             } catch (SqlException e) {
-                return checkPrivileges(
-                        planRetry(catalog).orElseThrow(() -> new PositionedException(e, e.getPosition(sql))));
+                // This plan is not cached, since it holds only for the current idempotency key.
+                return checkPrivileges(new CommittedKeys(session, catalog)
+                        .planRetry(statement, this::planWithCatalog, new PositionedException(e, e.getPosition(sql))));
             }
         }
         return checkPrivileges(cachedPlan.bound());
-    }
-
-    /** The plan is not cached, since it holds only for the current idempotency key. */
-    private Optional<BoundStatement> planRetry(Catalog catalog) {
-        try {
-            return new CommittedCatalogs(session)
-                    .findCatalog(statement, catalog)
-                    .map(this::planWithCatalog);
-        } catch (SqlException _) {
-            return Optional.empty();
-        }
     }
 
     private @Nullable String findLiteralTimeZone() {

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
@@ -36,19 +37,19 @@ record SchemaStatements(GatewaySession session) {
         Transaction transaction = session.getTransaction();
         TableDefinition table = create.table();
         boolean hasRows = create.query() != null;
-        boolean exists = transaction
-                .getSchemaChanges()
-                .getCatalog(session.getCuts().getSharedCut())
-                .hasRelation(table.name());
+        Catalog catalog =
+                transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
+        boolean exists = catalog.hasRelation(table.name());
         // A reservation costs a catalog version, and only later statements and rows need it.
         long id = !exists && (hasRows || transaction.mayContinue())
                 ? session.getServices().catalogStore().reserveTableId()
                 : 0;
         table = table.withIdentity(id, table.name());
-        transaction.addSchemaChange(
-                hasRows ? (exists ? "CREATE TABLE AS" : null) : "CREATE TABLE",
+        String tagWithoutWrite = catalog.findView(table.name()).isPresent() ? "CREATE TABLE AS" : null;
+        bufferChange(
+                hasRows ? tagWithoutWrite : "CREATE TABLE",
                 new SchemaChange.CreateTable(table, create.ifNotExists()),
-                message -> session.sendNotice(Client.Severity.NOTICE, SqlState.DUPLICATE_TABLE, message));
+                SqlState.DUPLICATE_TABLE);
         return exists ? null : table;
     }
 
@@ -77,11 +78,19 @@ record SchemaStatements(GatewaySession session) {
 
     private StatementResult addChange(String tag, SchemaChange change) {
         session.getTransaction().checkWritable(tag);
-        session.getTransaction()
-                .addSchemaChange(
-                        tag,
-                        change,
-                        message -> session.sendNotice(Client.Severity.NOTICE, SqlState.SUCCESSFUL_COMPLETION, message));
+        bufferChange(tag, change, SqlState.SUCCESSFUL_COMPLETION);
         return new StatementResult.Completion(tag, true);
+    }
+
+    private void bufferChange(@Nullable String tag, SchemaChange change, SqlState noticeState) {
+        Transaction transaction = session.getTransaction();
+        Catalog catalog =
+                transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
+        try {
+            transaction.addSchemaChange(
+                    tag, change, message -> session.sendNotice(Client.Severity.NOTICE, noticeState, message));
+        } catch (SonmarException e) {
+            throw new CommittedKeys(session, catalog).explainError(change, e);
+        }
     }
 }

@@ -140,15 +140,26 @@ final class SessionVariables {
         }
     }
 
-    /** The changes of a transaction up to a savepoint. */
-    record Changes(Map<SessionVariable, String> uncommittedValues, Map<SessionVariable, String> localValues) {}
+    /**
+     * The changes of a transaction up to a savepoint.
+     *
+     * @param committedKey the idempotency key that was set before the transaction, which a discarded write gives back
+     */
+    record Changes(
+            Map<SessionVariable, String> uncommittedValues,
+            Map<SessionVariable, String> localValues,
+            String committedKey) {}
 
     Changes copyChanges() {
-        return new Changes(Map.copyOf(uncommittedValues), Map.copyOf(localValues));
+        return new Changes(
+                Map.copyOf(uncommittedValues),
+                Map.copyOf(localValues),
+                getCommittedValue(SessionVariable.IDEMPOTENCY_KEY));
     }
 
     void restoreChanges(Changes changes) {
         discardChanges();
+        committedValues.put(SessionVariable.IDEMPOTENCY_KEY, changes.committedKey());
         uncommittedValues.putAll(changes.uncommittedValues());
         localValues.putAll(changes.localValues());
         reportedValues = null;

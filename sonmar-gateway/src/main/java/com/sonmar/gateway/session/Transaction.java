@@ -21,8 +21,10 @@ import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +64,22 @@ final class Transaction {
     /** A statement that has added to the transaction. */
     private sealed interface Change {}
 
+    /** An idempotency key, and the table of the write that took it. */
+    record UsedKey(String key, TableDefinition table) {}
+
     private record SchemaStatement(String tag) implements Change {}
 
-    /** @param deleteDigest not null if it is a DELETE */
+    /**
+     * @param tagFormatter maps the row count to the command tag
+     * @param deleteDigest not null if it is a DELETE
+     */
     private record Write(
-            String tagPrefix,
+            LongFunction<String> tagFormatter,
+            @Nullable UsedKey key,
             long tableId,
             List<Long> sourceTableIds,
-            @Nullable HashCode deleteDigest) implements Change {}
+            @Nullable HashCode deleteDigest)
+            implements Change {}
 
     /** @param tags the final tag of each change that is not reported; {@code duplicateKey} is that of {@link CommitOutcome} */
     record Result(List<String> tags, @Nullable String duplicateKey) {}
@@ -139,6 +149,13 @@ final class Transaction {
 
     PendingSchemaChanges getSchemaChanges() {
         return schemaChanges;
+    }
+
+    Optional<UsedKey> findFirstKey() {
+        return listWrites(changes).stream()
+                .map(Write::key)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     RetryHistory getRetryHistory() {
@@ -220,7 +237,7 @@ final class Transaction {
     }
 
     /** Validates and buffers a write that was planned at the shared cut, and returns its tag with the provisional row count. */
-    String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
+    String addWrite(LongFunction<String> tagFormatter, WriteCommand command, WriteOptions options) {
         hasRunQuery = true;
         long tableId = command.table().id();
         if (!command.loadsRows()) {
@@ -243,13 +260,14 @@ final class Transaction {
             lastWriteCut = scans.isEmpty() ? null : buffer.getLastReadCut();
         }
         changes.add(new Write(
-                tagPrefix,
+                tagFormatter,
+                options.idempotencyKey() instanceof String key ? new UsedKey(key, command.table()) : null,
                 tableId,
                 command.listSourceTables().stream().map(TableDefinition::id).toList(),
                 command instanceof WriteCommand.Delete
                         ? requireNonNull(options.statementDigest()).get()
                         : null));
-        return tagPrefix + rowCount;
+        return tagFormatter.apply(rowCount);
     }
 
     /** Checks and buffers DDL. {@code tag} is null if a write of the same statement follows. */
@@ -306,7 +324,7 @@ final class Transaction {
             tags.add(
                     switch (change) {
                         case SchemaStatement statement -> statement.tag();
-                        case Write write -> write.tagPrefix() + rowCounts.next();
+                        case Write write -> write.tagFormatter().apply(rowCounts.next());
                     });
         }
         Result result = new Result(tags.subList(reportedTagCount, tags.size()), outcome.duplicateKey());

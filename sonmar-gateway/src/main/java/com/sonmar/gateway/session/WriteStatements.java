@@ -13,6 +13,7 @@ import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;
@@ -20,6 +21,8 @@ import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns INSERT, UPDATE, DELETE, COPY FROM and CREATE TABLE AS into buffered writes of the session's transaction. */
@@ -47,11 +50,9 @@ record WriteStatements(GatewaySession session) {
                 checkSource(query, "CREATE TABLE AS");
                 PlanNode rows = bindPlan(query, values);
                 TableDefinition table = new SchemaStatements(session).createTable(create);
-                if (table == null) {
-                    takeIdempotencyKey();
-                    yield "CREATE TABLE AS";
-                }
-                yield addCommand("SELECT ", new WriteCommand.Insert(table, rows, null), statement, clientValues);
+                yield table == null
+                        ? addSkippedLoad(create.table().name(), statement, clientValues)
+                        : addCommand("SELECT ", new WriteCommand.Insert(table, rows, null), statement, clientValues);
             }
             default ->
                 throw new IllegalArgumentException(
@@ -59,8 +60,33 @@ record WriteStatements(GatewaySession session) {
         };
     }
 
+    /** IF NOT EXISTS may have found the table of an earlier attempt. A write of no rows lets the statement's key name its transaction. */
+    private String addSkippedLoad(String tableName, DataStatement statement, List<Value> clientValues) {
+        Optional<TableEntry> entry = session.getTransaction()
+                .getSchemaChanges()
+                .getCatalog(session.getCuts().getSharedCut())
+                .findTable(tableName);
+        if (entry.isEmpty()) {
+            return "CREATE TABLE AS";
+        }
+        TableDefinition table = entry.get().definition();
+        // Unlike a list of constants, a query reports the recorded row count in a retry.
+        PlanNode noRows =
+                new PlanNode.Filter(new PlanNode.Values(table.getColumnTypes(), List.of()), Expressions.FALSE);
+        return addCommand(
+                _ -> "CREATE TABLE AS", new WriteCommand.Insert(table, noRows, null), statement, clientValues);
+    }
+
     private String addCommand(
             String tagPrefix, WriteCommand command, DataStatement statement, List<Value> clientValues) {
+        return addCommand(rowCount -> tagPrefix + rowCount, command, statement, clientValues);
+    }
+
+    private String addCommand(
+            LongFunction<String> tagFormatter,
+            WriteCommand command,
+            DataStatement statement,
+            List<Value> clientValues) {
         Transaction transaction = session.getTransaction();
         String timeZone = session.getTimeZone();
         WriteOptions options = new WriteOptions(
@@ -69,7 +95,7 @@ record WriteStatements(GatewaySession session) {
                 session.getUser().name(),
                 Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
                 transaction.getRetryHistory().findDelete(command.table().id()));
-        return transaction.addWrite(tagPrefix, command, options);
+        return transaction.addWrite(tagFormatter, command, options);
     }
 
     private @Nullable String takeIdempotencyKey() {

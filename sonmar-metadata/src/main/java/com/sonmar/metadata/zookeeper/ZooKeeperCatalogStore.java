@@ -139,15 +139,6 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     }
 
     @Override
-    public void checkRoom(List<CatalogEdit> edits) {
-        List<CatalogChange> changes =
-                edits.stream().map(edit -> new CatalogChange(0, 0, edit)).toList();
-        session.runUpdate(
-                "check the catalog's size",
-                zooKeeper -> quota.checkRoom(zooKeeper, cache.getHistory(), changes, false));
-    }
-
-    @Override
     public Catalog setTieringPaused(long tableId, boolean paused) {
         return new CatalogCommit(
                         cache,

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
@@ -51,6 +52,38 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", "1:10 2:20 3:30");
         second.execute("CALL sonmar.tier('target')");
         assertRows("target", "1:10 2:20 3:30");
+    }
+
+    /** The concurrent transaction would follow the reload in {@code target}, and precede it in {@code source}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        TRUNCATE target, source; INSERT INTO target VALUES (1, 10) | SELECT 1
+        TRUNCATE target; INSERT INTO target VALUES (1, 10)         | TRUNCATE source
+        TRUNCATE target                                            | INSERT INTO target TABLE source
+        TRUNCATE target                                            | DROP TABLE target; CREATE TABLE target AS SELECT 1
+        """)
+    void reloadSplitsNoConcurrentTransaction(String before, String after) throws SQLException {
+        second.execute("DROP TABLE target; CREATE TABLE target (id int, n bigint)");
+        first.execute("BEGIN;" + before);
+        second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
+        first.assertFails("40001", after + "; COMMIT");
+        assertRows("target", "2:20");
+        assertRows("source", "2:20");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        TRUNCATE target, source                                        | ''
+        TRUNCATE target, first_copy; INSERT INTO target VALUES (1, 10) | 1:10 2:20 2:20
+        """)
+    void truncateOfTwoTablesTreatsAConcurrentTransactionAlike(String reload, String expectedRows) throws SQLException {
+        second.execute(
+                "DROP TABLE target; CREATE TABLE target (id int, n bigint); CREATE TABLE first_copy AS TABLE target");
+        String otherTable = reload.contains("source") ? "source" : "first_copy";
+        first.execute("BEGIN;" + reload);
+        second.execute(LIVE_INSERT + "; INSERT INTO " + otherTable + " VALUES (2, 20)");
+        first.execute("COMMIT");
+        assertRows("(TABLE target UNION ALL TABLE " + otherTable + ") united", expectedRows);
     }
 
     @Test

@@ -75,6 +75,7 @@ class TransactionRetryTest extends TwoSessionFixture {
                 LOAD + REBUILD + "UPDATE source SET n = 0",
                 "DROP TABLE report; CREATE TABLE report AS TABLE source;" + COPY + "TRUNCATE source",
                 "DROP TABLE target; CREATE TABLE target (id int PRIMARY KEY, n bigint);" + COPY,
+                SET_KEY + "CREATE TABLE IF NOT EXISTS first_copy AS TABLE source; TRUNCATE source",
                 "DROP TABLE report;" + SET_KEY + "CREATE TABLE report AS TABLE source; TRUNCATE source",
                 "CREATE TABLE first_copy AS TABLE source; TRUNCATE source;" + SET_KEY
                         + "INSERT INTO source SELECT id, n + 1 FROM first_copy; DROP TABLE first_copy",
@@ -142,6 +143,32 @@ class TransactionRetryTest extends TwoSessionFixture {
         first.assertFails("40001", "COMMIT");
         assertThat(assertDuplicate(first, "BEGIN;" + COPY + "COMMIT").rowCounts())
                 .containsExactly(0, 0, 3, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SET_KEY + "CREATE TABLE first_copy (id int); INSERT INTO first_copy VALUES (1)",
+                SET_KEY + "CREATE TABLE first_copy AS TABLE source",
+                SET_KEY + "ALTER TABLE target ADD m int; UPDATE target SET m = 1",
+                SET_KEY + "INSERT INTO target TABLE first_source; DROP TABLE first_source",
+                COPY + "DROP TABLE first_source"
+            })
+    void retryThatItsOwnDdlInvalidatesSaysThatItWasApplied(String transaction) throws SQLException {
+        client.execute("CREATE TABLE first_source AS TABLE source");
+        runScript(client, transaction);
+        assertRefused("55000", transaction);
+        client.execute("DROP TABLE IF EXISTS first_source");
+    }
+
+    @Test
+    void rollbackToASavepointRestoresTheKeyOfItsDiscardedWrite() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runScript(client, SET_KEY);
+            client.execute(
+                    "BEGIN; SAVEPOINT s; DELETE FROM target; ROLLBACK TO s; UPDATE target SET n = n + 1; COMMIT");
+            assertRows("target", "1:6 9:10");
+        }
     }
 
     @Test

@@ -1,0 +1,93 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles a statement whose names are not valid in {@code catalog}. It may be the retry of a committed transaction, whose own DDL or a
+ * later one has changed them. Its error alone would suggest that nothing was applied.
+ */
+record CommittedKeys(GatewaySession session, Catalog catalog) {
+    /** Plans a write with the catalog of its key's commit, so that it gets the recorded outcome, or else throws. */
+    BoundStatement planRetry(
+            DataStatement statement, Function<Catalog, BoundStatement> planner, SonmarException planningError) {
+        TableDefinition target = findTable(findTargetName(statement));
+        OptionalLong version = findVersion(target, findSessionKey());
+        if (version.isPresent()) {
+            try {
+                return planner.apply(session.getServices().catalogStore().getVersion(version.getAsLong()));
+            } catch (SonmarException e) {
+                if (!(e instanceof SqlException) && e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+            }
+        }
+        throw explainError(target, planningError);
+    }
+
+    /** Returns the error to report for {@code change}, which has failed with {@code error}. */
+    SonmarException explainError(SchemaChange change, SonmarException error) {
+        String tableName = switch (change) {
+            case SchemaChange.CreateTable create -> create.table().name();
+            case SchemaChange.RunCommand(SchemaCommand.Alter alter) -> alter.name();
+            default -> null;
+        };
+        return error.getState().getCode().startsWith("42") ? explainError(findTable(tableName), error) : error;
+    }
+
+    private SonmarException explainError(@Nullable TableDefinition target, SonmarException error) {
+        String key = findSessionKey();
+        if (findVersion(target, key).isEmpty()) {
+            key = session.getTransaction()
+                    .findFirstKey()
+                    .filter(first -> findVersion(first.table(), first.key()).isPresent())
+                    .map(Transaction.UsedKey::key)
+                    .orElse(null);
+        }
+        return key == null
+                ? error
+                : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "the first attempt with idempotency key \"%s\" was applied, and this one has written nothing: %s",
+                        key, error.getMessage());
+    }
+
+    private OptionalLong findVersion(@Nullable TableDefinition table, @Nullable String key) {
+        return table == null || key == null
+                ? OptionalLong.empty()
+                : session.getServices().writeService().findCommittedVersion(table, key);
+    }
+
+    private @Nullable String findSessionKey() {
+        return session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
+    }
+
+    private @Nullable TableDefinition findTable(@Nullable String name) {
+        return Optional.ofNullable(name)
+                .flatMap(catalog::findTable)
+                .map(TableEntry::definition)
+                .orElse(null);
+    }
+
+    private static @Nullable String findTargetName(DataStatement statement) {
+        return switch (statement.syntax()) {
+            case StatementNode.InsertNode insert -> insert.table().name();
+            case StatementNode.UpdateNode update -> update.table().name();
+            case StatementNode.DeleteNode delete -> delete.table().name();
+            case StatementNode.CopyFromNode copy -> copy.table().name();
+            default -> null;
+        };
+    }
+}
