@@ -44,8 +44,8 @@ These jobs have several transactions, and a retry sends the same requests as a r
 | Job | Why | What happens |
 | --- | --- | --- |
 | `TRUNCATE` or `DELETE`, and then a load with a key | It equals a late retry after a deliberate removal, which must not bring rows back. | `55000` after a `TRUNCATE`, or a `DELETE` that the same session repeated. After another session's `DELETE` the reply says that it is a duplicate: a purge of other rows looks the same. |
-| A copy with a key, and then `DELETE` or `TRUNCATE` of its source in another message | The first attempt too removes the rows that arrive between its two transactions, in PostgreSQL as well. | The copy's reply is a warning. Within one message, which earlier releases refused, the removal fails with `55000`. |
-| A rebuild without a key, and then a move with one | The rebuild must commit before the key arrives, and the job's next run needs it. | The rebuild uses the current rows. |
+| A copy with a key, and then `DELETE` or `TRUNCATE` of its source in another message | The first attempt too removes the rows that arrive between its two transactions, in PostgreSQL as well. | The copy's reply is a warning. Within one message, which earlier releases refused, the removal fails with `55000`. So does a change without a key of a table that the duplicate wrote. |
+| A rebuild without a key, and then a move with one | The rebuild must commit before the key arrives, and the job's next run needs it. | The rebuild uses the current rows. One message is refused with `55000` before it starts; a pipeline only at the duplicate, since its later statements are unknown. |
 
 One transaction avoids all three. Inside `BEGIN`, a statement before the key reports its count before the gateway can know that the transaction is a duplicate; that count is provisional, and the warning at `COMMIT` says so.
 
@@ -57,6 +57,10 @@ other row counts than the recorded ones; that is now `40001`, and the next retry
 
 The same tester found three ways in which a transaction lost its key or hid its outcome. `CREATE TABLE IF NOT EXISTS ... AS` discarded the key when the first attempt's table existed; it now adds a write of no rows.
 `ROLLBACK TO` did not give back a key that was set before `BEGIN`. And a retry whose own DDL had made a name invalid failed with `42P07` or `42P01`; if its key is known by then, the error is `55000` and says that it was applied.
+
+A review of the deleted tests, also by a model, found three cases that the last release refused and this design lost silently. The commit before a `CALL` forgot the message's reads, so a later `TRUNCATE` had no condition;
+they are now kept, at the cost that the message's own earlier write to that table counts as a conflict. One message with two transactions could empty a table in its retry; `RetryHistory` and `MessageRetryCheck` refuse that.
+And in `REPEATABLE READ`, an `INSERT ... SELECT` that replaces rows of its own table had no key condition; after a query it now needs the table unchanged.
 
 ## Costs
 

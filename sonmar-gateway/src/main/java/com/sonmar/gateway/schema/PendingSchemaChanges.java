@@ -57,6 +57,7 @@ public final class PendingSchemaChanges {
     /** The number of steps that precede the last read of stored rows. */
     private int stepCountAtLastRead;
 
+    private Set<Long> keptReadIds = Set.of();
     private @Nullable Preview preview;
 
     /** @param changedTables the committed tables that the change edited when it first ran */
@@ -203,11 +204,26 @@ public final class PendingSchemaChanges {
         }
     }
 
-    /** Makes the commit of {@code writes} apply all steps. */
+    /** Makes the commit of {@code writes} apply all steps, and check its conditions. */
     public void attachToCommit(WriteTransaction writes) {
-        findBoundary().ifPresent(this::pinBoundary);
-        writes.setSchemaChange(this::createEdits);
-        writes.setConditions(this::createConditions);
+        if (!steps.isEmpty()) {
+            findBoundary().ifPresent(this::pinBoundary);
+            writes.setSchemaChange(this::createEdits);
+            writes.setConditions(this::createConditions);
+        } else if (removalGuard.hasRequiredTables()) {
+            writes.setCatalogCheck(removalGuard::checkCatalog);
+            writes.setConditions(this::createConditions);
+        }
+    }
+
+    /** Makes the commit fail with SQLSTATE 40001 if the table has changed since {@code cut}. */
+    public void requireUnchanged(long tableId, PinnedCut cut) {
+        TableRead.findTable(cut, tableId).ifPresent(removalGuard::requireUnchanged);
+    }
+
+    /** Returns whether {@link #clearKeepingReads} has kept a read of the table. */
+    public boolean isReadBeforeCommit(long tableId) {
+        return keptReadIds.contains(tableId);
     }
 
     /** An idle transaction holds no pin. If the boundary has expired meanwhile, its tables must be unchanged instead. */
@@ -240,8 +256,22 @@ public final class PendingSchemaChanges {
         preview = null;
     }
 
+    /** Ends a committed transaction. Its reads still guard their tables, unless it has emptied them. */
+    public void clearKeepingReads() {
+        Set<Long> readIds = removalGuard.retainReads(mapFirstChanges(steps).keySet(), store::getCached);
+        clearSteps();
+        keptReadIds = readIds;
+        usedTableIds.addAll(readIds);
+    }
+
     /** Ends the transaction. */
     public void clear() {
+        clearSteps();
+        keptReadIds = Set.of();
+        removalGuard.clearReads();
+    }
+
+    private void clearSteps() {
         rollBackTo(0);
         usedTablesById.clear();
         usedTableIds.clear();
@@ -249,7 +279,7 @@ public final class PendingSchemaChanges {
             pinnedBoundary.pin().close();
             pinnedBoundary = null;
         }
-        removalGuard.clear();
+        removalGuard.clearConditions();
     }
 
     private List<CommitCondition> createConditions() {

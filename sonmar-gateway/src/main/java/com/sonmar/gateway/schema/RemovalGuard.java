@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ final class RemovalGuard {
     private final Map<Long, TableRead> readsByTableId = new HashMap<>();
 
     private final SetMultimap<Long, Integer> readColumnIds = HashMultimap.create();
+
+    private final Map<Long, TableRead> requiredTablesById = new HashMap<>();
 
     /** The tables of the last conditions, as they were at the conditions' cut. */
     private List<TableRead> checkedTables = List.of();
@@ -64,6 +67,14 @@ final class RemovalGuard {
 
     boolean hasRead(long tableId) {
         return readsByTableId.containsKey(tableId);
+    }
+
+    void requireUnchanged(TableRead table) {
+        requiredTablesById.putIfAbsent(table.getTableId(), table);
+    }
+
+    boolean hasRequiredTables() {
+        return !requiredTablesById.isEmpty();
     }
 
     void recordRead(PlanNode.Scan scan, TableRead read) {
@@ -99,6 +110,7 @@ final class RemovalGuard {
                 guarded.add(read);
             }
         }
+        guarded.addAll(requiredTablesById.values());
         checkedTables = guarded.stream()
                 .map(earlier -> findUnchanged(earlier, fresh).orElseThrow(() -> createConflictError(earlier)))
                 .toList();
@@ -138,9 +150,35 @@ final class RemovalGuard {
         }
     }
 
-    void clear() {
+    /**
+     * Keeps the reads after a commit, and returns the IDs of their tables.
+     *
+     * @param changedIds the tables that its DDL has changed. Their reads follow them to {@code committed}, unless it has emptied them.
+     */
+    Set<Long> retainReads(Set<Long> changedIds, Supplier<Catalog> committed) {
+        for (long tableId : changedIds) {
+            readsByTableId.computeIfPresent(
+                    tableId,
+                    (_, read) -> committed
+                            .get()
+                            .findTable(tableId)
+                            .map(TableEntry::definition)
+                            .filter(table -> table.truncateVersion()
+                                    == read.entry().definition().truncateVersion())
+                            .map(table ->
+                                    new TableRead(read.cut(), read.entry().withDefinition(table), read.logVersion()))
+                            .orElse(null));
+        }
+        return Set.copyOf(readsByTableId.keySet());
+    }
+
+    void clearReads() {
         readsByTableId.clear();
         readColumnIds.clear();
+    }
+
+    void clearConditions() {
+        requiredTablesById.clear();
         checkedTables = List.of();
         usedBoundary = null;
     }
@@ -182,7 +220,7 @@ final class RemovalGuard {
 
     private static SonmarException createConflictError(TableRead table) {
         return SqlState.SERIALIZATION_FAILURE.toException(
-                "cannot drop, truncate or replace table \"%s\" or its column: another session has changed its rows since this transaction read, truncated or dropped it, or that was more than cut.retention ago",
+                "cannot remove or replace rows or a column of table \"%s\": it has changed since this transaction read, truncated or dropped it, or that was more than cut.retention ago",
                 table.entry().definition().name());
     }
 }

@@ -48,13 +48,18 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
         return error.getState().getCode().startsWith("42") ? explainError(findTable(tableName), error) : error;
     }
 
+    /** Returns whether {@code key} has committed a write to the target of {@code statement}. */
+    boolean isCommitted(String key, DataStatement statement) {
+        return findVersion(findTable(findTargetName(statement)), key).isPresent();
+    }
+
     private SonmarException explainError(@Nullable TableDefinition target, SonmarException error) {
         String key = findSessionKey();
         if (findVersion(target, key).isEmpty()) {
             key = session.getTransaction()
                     .findFirstKey()
                     .filter(first -> findVersion(first.table(), first.key()).isPresent())
-                    .map(Transaction.UsedKey::key)
+                    .map(ChangeList.UsedKey::key)
                     .orElse(null);
         }
         return key == null

@@ -83,6 +83,9 @@ public final class GatewaySession implements Session {
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
         }
+        if (statements.size() > 1) {
+            MessageRetryCheck.checkStatements(this, statements);
+        }
         return IntStream.range(0, statements.size())
                 .mapToObj(index -> {
                     Supplier<Statement> parser = () -> SqlParser.parse(sql).get(index);
@@ -152,7 +155,7 @@ public final class GatewaySession implements Session {
         QueryLog.Entry parsedEntry = logEntry;
         logEntry = entry;
         entry.resumeTiming();
-        List<String> tags = reportDuplicate(transaction.commit());
+        List<String> tags = reportDuplicate(transaction.commit(transaction.mayContinue()));
         entry.recordSuccess();
         logEntry = parsedEntry;
         return tags;
@@ -192,7 +195,7 @@ public final class GatewaySession implements Session {
             transaction.releaseStatementCuts();
         } else {
             checkState(!hasWriteGroup(), "the write group is not committed");
-            transaction.commit();
+            transaction.commit(false);
         }
     }
 

@@ -1,11 +1,7 @@
 package com.sonmar.gateway.session;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -19,9 +15,7 @@ import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -48,38 +42,16 @@ final class Transaction {
     private final RetryHistory retryHistory = new RetryHistory();
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
-    private final List<Change> changes = new ArrayList<>();
+    private final ChangeList changes = new ChangeList();
 
     private @Nullable WriteTransaction writes;
     private @Nullable Cut lastWriteCut;
     private long savepointCount;
 
-    /** The number of the write group's tags that the client has received. */
-    private int reportedTagCount;
-
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
     private boolean hasMoreStatements;
-
-    /** A statement that has added to the transaction. */
-    private sealed interface Change {}
-
-    /** An idempotency key, and the table of the write that took it. */
-    record UsedKey(String key, TableDefinition table) {}
-
-    private record SchemaStatement(String tag) implements Change {}
-
-    /**
-     * @param tagFormatter maps the row count to the command tag
-     * @param deleteDigest not null if it is a DELETE
-     */
-    private record Write(
-            LongFunction<String> tagFormatter,
-            @Nullable UsedKey key,
-            long tableId,
-            List<Long> sourceTableIds,
-            @Nullable HashCode deleteDigest)
-            implements Change {}
+    private boolean hasCommittedEarlierGroup;
 
     /** @param tags the final tag of each change that is not reported; {@code duplicateKey} is that of {@link CommitOutcome} */
     record Result(List<String> tags, @Nullable String duplicateKey) {}
@@ -129,12 +101,15 @@ final class Transaction {
 
     /** A statement that is alone in its transaction needs no cut of the transaction. */
     boolean isRepeatableRead() {
-        return (mayContinue() || hasWriteGroup() || cuts.hasTransactionCut())
-                && variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
+        return (mayContinue() || hasWriteGroup() || cuts.hasTransactionCut()) && requestsRepeatableRead();
+    }
+
+    private boolean requestsRepeatableRead() {
+        return variables.getValue(SessionVariable.TRANSACTION_ISOLATION).equals("repeatable read");
     }
 
     boolean hasWriteGroup() {
-        return !isInBlock() && !changes.isEmpty();
+        return !isInBlock() && changes.getCount() > 0;
     }
 
     boolean hasChanges() {
@@ -151,11 +126,8 @@ final class Transaction {
         return schemaChanges;
     }
 
-    Optional<UsedKey> findFirstKey() {
-        return listWrites(changes).stream()
-                .map(Write::key)
-                .filter(Objects::nonNull)
-                .findFirst();
+    Optional<ChangeList.UsedKey> findFirstKey() {
+        return changes.findFirstKey();
     }
 
     RetryHistory getRetryHistory() {
@@ -176,7 +148,7 @@ final class Transaction {
                 ++savepointCount,
                 name,
                 writes == null ? 0 : writes.createSavepoint(),
-                changes.size(),
+                changes.getCount(),
                 schemaChanges.getStepCount(),
                 cursors.getOpenedCount(),
                 variables.copyChanges()));
@@ -240,13 +212,22 @@ final class Transaction {
     String addWrite(LongFunction<String> tagFormatter, WriteCommand command, WriteOptions options) {
         hasRunQuery = true;
         long tableId = command.table().id();
-        if (!command.loadsRows()) {
-            retryHistory.checkRowsCopied(tableId);
+        if (!command.loadsRows() && requestsRepeatableRead() && schemaChanges.isReadBeforeCommit(tableId)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "in REPEATABLE READ, a message cannot change table \"%s\" after a CALL, because it read that table at an earlier cut; put the CALL last",
+                    command.table().name());
         }
         WriteTransaction buffer = getWrites();
         boolean isRepeatableRead = isRepeatableRead();
         if (cuts.hasShownTransactionCut()) {
             buffer.forbidReplay();
+            if (command instanceof WriteCommand.Insert insert
+                    && insert.onConflict() == null
+                    && insert.table().isKeyed()
+                    && insert.listSourceTables().contains(insert.table())) {
+                // It replaces rows that it has read, and has no condition on their keys.
+                schemaChanges.requireUnchanged(tableId, cuts.getTransactionCut());
+            }
         }
         List<PlanNode.Scan> scans = command.listUsedColumns();
         schemaChanges.recordUse(tableId, cuts.getSharedCut());
@@ -259,14 +240,7 @@ final class Transaction {
             cuts.recordWriteAtOwnCut();
             lastWriteCut = scans.isEmpty() ? null : buffer.getLastReadCut();
         }
-        changes.add(new Write(
-                tagFormatter,
-                options.idempotencyKey() instanceof String key ? new UsedKey(key, command.table()) : null,
-                tableId,
-                command.listSourceTables().stream().map(TableDefinition::id).toList(),
-                command instanceof WriteCommand.Delete
-                        ? requireNonNull(options.statementDigest()).get()
-                        : null));
+        changes.addWrite(tagFormatter, command, options);
         return tagFormatter.apply(rowCount);
     }
 
@@ -274,13 +248,10 @@ final class Transaction {
     void addSchemaChange(@Nullable String tag, SchemaChange change, Consumer<String> notices) {
         hasRunQuery |= isInBlock();
         WriteTransaction buffer = getWrites();
-        schemaChanges
-                .addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices)
-                .forEach(retryHistory::checkRowsCopied);
+        List<Long> changedTableIds =
+                schemaChanges.addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices);
         buffer.addSchemaStatement(StatementDigests.digestSchemaChange(change));
-        if (tag != null) {
-            changes.add(new SchemaStatement(tag));
-        }
+        changes.addSchemaStatement(tag, changedTableIds);
     }
 
     private WriteTransaction getWrites() {
@@ -292,11 +263,12 @@ final class Transaction {
 
     /** Records that the client receives the provisional tags of the write group so far. */
     void reportWriteGroup() {
-        reportedTagCount = changes.size();
+        changes.markReported();
     }
 
     void endMessage() {
         hasMoreStatements = false;
+        hasCommittedEarlierGroup = false;
         retryHistory.endMessage();
     }
 
@@ -310,88 +282,90 @@ final class Transaction {
     /** Commits a transaction whose tags the client has all received, or will receive unchanged. */
     Result commitReported() {
         reportWriteGroup();
-        return commit();
+        return commit(false);
     }
 
-    /** Ends the transaction. If that fails, the caller calls {@link #abort}. */
-    Result commit() {
+    /**
+     * Ends the transaction. If that fails, the caller calls {@link #abort}.
+     *
+     * @param keepsReads whether its reads still guard the later DDL of its message, whose client has asked for no commit here
+     */
+    Result commit(boolean keepsReads) {
         status = TransactionStatus.IDLE;
         savepoints.clear();
-        CommitOutcome outcome = writes == null ? NO_WRITES : commitChanges(writes);
-        Iterator<Long> rowCounts = outcome.rowCounts().iterator();
-        List<String> tags = new ArrayList<>();
-        for (Change change : changes) {
-            tags.add(
-                    switch (change) {
-                        case SchemaStatement statement -> statement.tag();
-                        case Write write -> write.tagFormatter().apply(rowCounts.next());
-                    });
+        CommitOutcome outcome;
+        try {
+            outcome = writes == null ? NO_WRITES : commitChanges(writes);
+        } catch (SonmarException e) {
+            // After 40001 a client would run the whole message again.
+            throw hasCommittedEarlierGroup && e.getState() == SqlState.SERIALIZATION_FAILURE
+                    ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "the statements before this message's CALL or source DDL are committed, but the later ones are not: %s",
+                            e.getMessage())
+                    : e;
         }
-        Result result = new Result(tags.subList(reportedTagCount, tags.size()), outcome.duplicateKey());
+        Result result = new Result(changes.formatUnreportedTags(outcome.rowCounts()), outcome.duplicateKey());
         variables.commitChanges();
         cursors.markCommitted();
+        if (keepsReads) {
+            schemaChanges.clearKeepingReads();
+        } else {
+            schemaChanges.clear();
+        }
         releaseResources();
+        hasCommittedEarlierGroup = keepsReads;
         return result;
     }
 
     private CommitOutcome commitChanges(WriteTransaction buffer) {
-        if (schemaChanges.getStepCount() == 0) {
-            return listWrites(changes).isEmpty() ? NO_WRITES : commitWrites(buffer);
-        }
-        // The pin keeps the log from being trimmed past the start positions of new tables.
-        cuts.getSharedCut();
-        if (schemaChanges.isIndependentOfRows()) {
-            schemaChanges.commitAlone();
+        RetryHistory.Tables tables = changes.listTables();
+        boolean hasKey = changes.findFirstKey().isPresent();
+        retryHistory.checkCommit(tables, hasKey);
+        if (schemaChanges.getStepCount() > 0) {
+            // The pin keeps the log from being trimmed past the start positions of new tables.
+            cuts.getSharedCut();
+            if (schemaChanges.isIndependentOfRows()) {
+                schemaChanges.commitAlone();
+                return NO_WRITES;
+            }
+        } else if (!changes.hasWrites()) {
             return NO_WRITES;
         }
         schemaChanges.attachToCommit(buffer);
-        return commitWrites(buffer);
+        CommitOutcome outcome = commitWrites(buffer);
+        if (outcome.duplicateKey() instanceof String key) {
+            retryHistory.recordDuplicate(key, tables);
+        } else if (!hasKey) {
+            retryHistory.recordCommitWithoutKey(tables);
+        }
+        return outcome;
     }
 
     private CommitOutcome commitWrites(WriteTransaction buffer) {
         long startNanos = System.nanoTime();
         CommitOutcome outcome;
         try {
-            outcome = buffer.commit(
-                    listWrites(changes.subList(0, reportedTagCount)).size());
+            outcome = buffer.commit(changes.countReportedWrites());
         } catch (SonmarException e) {
             if (e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-                recordDeletes();
+                changes.recordDeletes(retryHistory, _ -> true);
             }
             throw e;
         }
-        if (outcome.duplicateKey() instanceof String key) {
-            listWrites(changes).forEach(write -> retryHistory.recordDuplicate(key, write.sourceTableIds()));
-        } else {
-            recordDeletes();
+        if (!outcome.isDuplicate()) {
+            List<Long> rowCounts = outcome.rowCounts();
+            changes.recordDeletes(retryHistory, index -> rowCounts.get(index) > 0);
             services.metrics()
                     .recordWrite(
                             startNanos,
-                            outcome.rowCounts().stream()
-                                    .mapToLong(Long::longValue)
-                                    .sum());
+                            rowCounts.stream().mapToLong(Long::longValue).sum());
         }
         return outcome;
     }
 
-    private void recordDeletes() {
-        for (Write write : listWrites(changes)) {
-            if (write.deleteDigest() instanceof HashCode digest) {
-                retryHistory.recordDelete(write.tableId(), digest);
-            }
-        }
-    }
-
-    private static List<Write> listWrites(List<Change> changes) {
-        return changes.stream()
-                .filter(Write.class::isInstance)
-                .map(Write.class::cast)
-                .toList();
-    }
-
     void rollBack() {
         status = TransactionStatus.IDLE;
-        releaseResources();
+        discardChanges();
     }
 
     void abort() {
@@ -399,7 +373,7 @@ final class Transaction {
             status = TransactionStatus.FAILED;
         }
         if (savepoints.isEmpty()) {
-            releaseResources();
+            discardChanges();
         } else {
             restoreSavepoint(savepoints.getLast());
         }
@@ -409,7 +383,7 @@ final class Transaction {
         if (writes != null) {
             writes.rollBackTo(savepoint.writeMarker());
         }
-        changes.subList(savepoint.changeCount(), changes.size()).clear();
+        changes.rollBackTo(savepoint.changeCount());
         schemaChanges.rollBackTo(savepoint.schemaStepCount());
         cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
@@ -431,15 +405,19 @@ final class Transaction {
         }
     }
 
+    private void discardChanges() {
+        schemaChanges.clear();
+        hasCommittedEarlierGroup = false;
+        releaseResources();
+    }
+
     private void releaseResources() {
         hasRunQuery = false;
         cursors.closeUncommitted();
         savepoints.clear();
-        schemaChanges.clear();
         variables.discardChanges();
         cuts.releaseAll();
-        changes.clear();
-        reportedTagCount = 0;
+        changes.rollBackTo(0);
         if (writes != null) {
             writes.close();
             writes = null;

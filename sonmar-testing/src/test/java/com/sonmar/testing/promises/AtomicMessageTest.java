@@ -215,6 +215,23 @@ class AtomicMessageTest extends TwoSessionFixture {
     }
 
     @Test
+    void repeatableReadMoveIsRefusedAfterACall() throws SQLException {
+        client.execute(REPEATABLE_READ);
+        client.assertFails("0A000", "INSERT INTO target TABLE source; CALL sonmar.tier('target'); DELETE FROM source");
+        assertRows("source", "1:10 2:20");
+    }
+
+    @Test
+    void repeatableReadUpsertOfItsOwnTableLosesNoUpdate() throws SQLException {
+        String upsert = "INSERT INTO target SELECT id, n + 1 FROM target; COMMIT";
+        first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE target");
+        second.execute("UPDATE target SET n = 50 WHERE id = 1");
+        first.assertFails("40001", upsert);
+        first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE target;" + upsert);
+        assertRows("target", "1:51 9:10");
+    }
+
+    @Test
     void repeatableReadMessageFetchesFromAHeldCursor() throws SQLException {
         client.execute(REPEATABLE_READ);
         client.execute("SELECT 1; DECLARE held CURSOR WITH HOLD FOR TABLE source; FETCH held");

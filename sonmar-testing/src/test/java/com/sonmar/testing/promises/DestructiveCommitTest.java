@@ -66,13 +66,22 @@ class DestructiveCommitTest extends TwoSessionFixture {
                 "TABLE source; TRUNCATE source;" + SECOND_INSERT + COPY,
                 "ALTER TABLE source ADD m bigint; UPDATE source SET m = n; ALTER TABLE source DROP n;",
                 "CREATE TABLE first_copy AS TABLE source; DROP TABLE source; ALTER TABLE first_copy RENAME TO source; TABLE source;",
-                "TABLE source; CALL sonmar.tier('source');",
+                "COMMIT; TABLE source; DELETE FROM target; CALL sonmar.tier('source');",
+                "COMMIT;" + COPY + SWAP + "CALL sonmar.tier('source');",
                 COPY + SWAP,
                 "TABLE target; BEGIN; SAVEPOINT s;" + SWAP + "ROLLBACK TO s;"
             })
     void ownChangesAreNoConflict(String changes) throws SQLException {
         first.execute(FIRST_INSERT + changes + "TRUNCATE source; COMMIT");
         assertRows("source", "");
+    }
+
+    @Test
+    void messageKeepsARowThatArrivesBetweenItsCopyAndACall() throws SQLException {
+        first.execute(FIRST_INSERT);
+        executeAtNextUpload(SECOND_INSERT, ".parquet");
+        first.assertFails("55000", COPY + "CALL sonmar.tier('target'); TRUNCATE source");
+        assertRows("source", "1:10 2:20");
     }
 
     @Test

@@ -172,6 +172,30 @@ class TransactionRetryTest extends TwoSessionFixture {
     }
 
     @Test
+    void retriedPipelineFailsIfItHasRebuiltATableFromTheMovedOne() throws SQLException {
+        String pipeline = REBUILD + "COMMIT;" + COPY + "DELETE FROM source";
+        runScript(first, pipeline);
+        first.assertFails("55000", pipeline.replace("$key", key));
+    }
+
+    @Test
+    void retryOfAMessageWhoseTransactionsAllHaveKeysIsADuplicate() throws SQLException {
+        String message = LOAD + "COMMIT;" + SET_SECOND_KEY + "DELETE FROM source WHERE id = 1; COMMIT;" + COPY;
+        runScript(client, message);
+        assertDuplicate(client, message);
+    }
+
+    @Test
+    void retrySucceedsIfARepeatedDeleteHasRemovedNoRow() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.execute("DELETE FROM target WHERE id = 9");
+            runScript(
+                    first, SET_KEY + "INSERT INTO target TABLE source ON CONFLICT (id) DO UPDATE SET n = target.n + 1");
+            assertRows("target", "1:6 2:20");
+        }
+    }
+
+    @Test
     void retryReportsTheRecordedRowCounts() throws SQLException {
         String reload = "DELETE FROM target WHERE id = 1; UPDATE target SET n = 0 WHERE n > 0;" + SET_KEY
                 + "INSERT INTO target VALUES (2, 2), (5, 5), (6, 6); DELETE FROM target WHERE n = 0";
@@ -200,9 +224,14 @@ class TransactionRetryTest extends TwoSessionFixture {
             strings = {
                 "BEGIN;" + COPY + "COMMIT; TRUNCATE source",
                 COPY + "COMMIT; DELETE FROM source",
+                LOAD + "COMMIT; BEGIN;" + REBUILD + "DELETE FROM source; COMMIT",
+                REBUILD + "COMMIT;" + COPY + "DELETE FROM source",
+                "BEGIN;" + REBUILD + "COMMIT; BEGIN;" + COPY + "DELETE FROM source; COMMIT",
+                REBUILD + "CALL sonmar.tier('report');" + COPY + "DELETE FROM source",
+                "TRUNCATE target; COMMIT;" + COPY,
                 COPY + "CALL sonmar.tier('target'); UPDATE source SET n = 0"
             })
-    void laterTransactionOfTheMessageRemovesNoUncopiedRow(String message) throws SQLException {
+    void retryOfAMessageWithSeveralTransactionsRemovesNoRow(String message) throws SQLException {
         runScript(client, message);
         second.execute("INSERT INTO source VALUES (7, 70)");
         assertRefused("55000", message);

@@ -1,0 +1,141 @@
+package com.sonmar.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The writes and DDL statements of one transaction, with their command tags. */
+final class ChangeList {
+    private final List<Change> changes = new ArrayList<>();
+
+    /** The number of first changes whose tags the client has received. */
+    private int reportedCount;
+
+    /** An idempotency key, and the table of the write that took it. */
+    record UsedKey(String key, TableDefinition table) {}
+
+    private sealed interface Change {}
+
+    private record SchemaStatement(@Nullable String tag, List<Long> changedTableIds) implements Change {}
+
+    /** @param deleteDigest not null if it is a DELETE */
+    private record Write(
+            LongFunction<String> tagFormatter,
+            @Nullable UsedKey key,
+            long tableId,
+            boolean changesRows,
+            List<Long> sourceTableIds,
+            @Nullable HashCode deleteDigest)
+            implements Change {}
+
+    /** @param tagFormatter maps the row count to the command tag */
+    void addWrite(LongFunction<String> tagFormatter, WriteCommand command, WriteOptions options) {
+        changes.add(new Write(
+                tagFormatter,
+                options.idempotencyKey() instanceof String key ? new UsedKey(key, command.table()) : null,
+                command.table().id(),
+                !command.loadsRows(),
+                command.listSourceTables().stream().map(TableDefinition::id).toList(),
+                command instanceof WriteCommand.Delete
+                        ? requireNonNull(options.statementDigest()).get()
+                        : null));
+    }
+
+    /** @param tag null if a write of the same statement follows */
+    void addSchemaStatement(@Nullable String tag, List<Long> changedTableIds) {
+        changes.add(new SchemaStatement(tag, changedTableIds));
+    }
+
+    int getCount() {
+        return changes.size();
+    }
+
+    boolean hasWrites() {
+        return changes.stream().anyMatch(Write.class::isInstance);
+    }
+
+    /** Discards all but the first {@code count} changes. */
+    void rollBackTo(int count) {
+        changes.subList(count, changes.size()).clear();
+        reportedCount = Math.min(reportedCount, count);
+    }
+
+    /** Records that the client receives the provisional tags so far. */
+    void markReported() {
+        reportedCount = changes.size();
+    }
+
+    int countReportedWrites() {
+        return listWrites(reportedCount).size();
+    }
+
+    /** @param rowCounts one for each write */
+    List<String> formatUnreportedTags(List<Long> rowCounts) {
+        Iterator<Long> remainingCounts = rowCounts.iterator();
+        List<String> tags = new ArrayList<>();
+        for (int index = 0; index < changes.size(); index++) {
+            String tag = switch (changes.get(index)) {
+                case SchemaStatement statement -> statement.tag();
+                case Write write -> write.tagFormatter().apply(remainingCounts.next());
+            };
+            if (tag != null && index >= reportedCount) {
+                tags.add(tag);
+            }
+        }
+        return tags;
+    }
+
+    Optional<UsedKey> findFirstKey() {
+        return listWrites(changes.size()).stream()
+                .map(Write::key)
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    /** @param mayHaveRows whether the write with an index may have changed a row */
+    void recordDeletes(RetryHistory history, IntPredicate mayHaveRows) {
+        List<Write> writes = listWrites(changes.size());
+        for (int index = 0; index < writes.size(); index++) {
+            if (writes.get(index).deleteDigest() instanceof HashCode digest) {
+                history.recordDelete(writes.get(index).tableId(), digest, mayHaveRows.test(index));
+            }
+        }
+    }
+
+    RetryHistory.Tables listTables() {
+        RetryHistory.Tables tables = new RetryHistory.Tables(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        for (Change change : changes) {
+            switch (change) {
+                case SchemaStatement statement -> tables.changedIds().addAll(statement.changedTableIds());
+                case Write write -> {
+                    tables.sourceIds().addAll(write.sourceTableIds());
+                    tables.targetIds().add(write.tableId());
+                    if (write.changesRows()) {
+                        tables.changedIds().add(write.tableId());
+                    }
+                }
+            }
+        }
+        return tables;
+    }
+
+    /** Returns the writes among the first {@code changeCount} changes. */
+    private List<Write> listWrites(int changeCount) {
+        return changes.subList(0, changeCount).stream()
+                .filter(Write.class::isInstance)
+                .map(Write.class::cast)
+                .toList();
+    }
+}
