@@ -9,4 +9,4 @@
 - **Rejected:** One store for each shard. Files mix the shards, so each would download the window, and a refresh would open up to 16 times the segments.
 - **Cost:** A worker that loses some shards of a store loads the others again, as before. A worker that fails twice within 12 minutes is now loaded twice by its substitute.
   While two workers disagree about the owners, a request is divided again for up to 8 s, and the gateway then scans.
-- **Test:** `SegmentStoreTest`: `holdsAShardsRowsOnceAfterTheWorkersShardsChange`, `answersExactlyForAnyDivisionOfTheShards` and `changesOfManyTablesShareAPartOfTheBudget`.
+- **Test:** `SegmentStoreTest`: `holdsAShardsRowsOnceAfterTheWorkersShardsChange` and `answersExactlyForAnyDivisionOfTheShards`; `SegmentBudgetTest`.

@@ -2,6 +2,7 @@ package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
 import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +19,9 @@ final class ColumnDemand {
     private static final int ANY_COLUMN = SegmentLayout.NONE;
 
     private final long margin;
-    private Map<Integer, Long> previousAges = Map.of();
+    private Map<Integer, Long> previousAges = new HashMap<>();
     private Map<Integer, Long> currentAges = new HashMap<>();
+    private final Map<Integer, Long> lastUseNanosByColumn = new HashMap<>();
     private final Set<Integer> permanentColumns = new HashSet<>();
 
     private volatile Map<Integer, Long> agesByColumn = Map.of();
@@ -102,6 +104,18 @@ final class ColumnDemand {
         publishAges();
     }
 
+    /** Forgets the columns that no request has read within {@code idleTimeout}, apart from the permanent ones. */
+    synchronized void expireColumns(Duration idleTimeout) {
+        long nowNanos = System.nanoTime();
+        lastUseNanosByColumn.forEach((column, lastUseNanos) -> {
+            if (column != ANY_COLUMN && nowNanos - lastUseNanos > idleTimeout.toNanos()) {
+                previousAges.remove(column);
+                currentAges.remove(column);
+            }
+        });
+        publishAges();
+    }
+
     private long getStartTime(int column) {
         if (!(agesByColumn.get(column) instanceof Long age)) {
             return TimeRanges.MAX_TIME;
@@ -112,6 +126,7 @@ final class ColumnDemand {
     }
 
     private boolean raiseAge(int column, long age) {
+        lastUseNanosByColumn.put(column, System.nanoTime());
         boolean isGreater = age > currentAges.getOrDefault(column, -1L);
         if (isGreater) {
             currentAges.put(column, age);

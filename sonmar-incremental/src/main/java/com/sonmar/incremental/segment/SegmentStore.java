@@ -97,11 +97,15 @@ final class SegmentStore implements AutoCloseable {
         return source.recordFragment(fragment, columns, startTime, isRepeated);
     }
 
+    /** Returns whether {@code partition} has recent times that views read, so that its eviction would soon cause a load. */
+    boolean isInWindow(Partition partition) {
+        return source.getDemand().getTimes().subtract(findHistory()).overlaps(partition.start(), partition.end() - 1);
+    }
+
     /** Describes the partitions in memory that are recent, or were used within {@code activePeriod}. */
     ResidentRows describeRows(Duration activePeriod) {
         ColumnDemand demand = source.getDemand();
-        TimeRanges history =
-                TimeColumn.getHistory(source.getTable(), TimeColumn.toMicros(source.getTable(), demand.getNow()));
+
         List<Partition> resident = partitions.getPartitions().stream()
                 .filter(partition -> partition.medium() == Medium.MEMORY)
                 .toList();
@@ -112,7 +116,7 @@ final class SegmentStore implements AutoCloseable {
         return new ResidentRows(
                 source.getCut().withPositions(changes.getEnd()),
                 Partition.uniteTimes(resident)
-                        .subtract(history)
+                        .subtract(findHistory())
                         .unite(activeTimes)
                         .intersect(demand.getTimes()),
                 demand.getAges(),
@@ -164,6 +168,12 @@ final class SegmentStore implements AutoCloseable {
     @Override
     public void close() {
         loader.close();
+    }
+
+    private TimeRanges findHistory() {
+        return TimeColumn.getHistory(
+                source.getTable(),
+                TimeColumn.toMicros(source.getTable(), source.getDemand().getNow()));
     }
 
     /** Returns the times whose changes a view or a partition takes in. */

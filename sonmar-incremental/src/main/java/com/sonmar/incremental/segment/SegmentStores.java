@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -50,6 +51,10 @@ public final class SegmentStores implements AutoCloseable {
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(30);
     private static final Duration DESCRIBED_PERIOD = Duration.ofMinutes(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
+
+    /** The idle timeout of a column while the budget is too small for the windows. */
+    private static final Duration SCARCE_COLUMN_TIMEOUT = Duration.ofSeconds(90);
+
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
     /** The idle timeout of a store that has another worker's shards. */
@@ -169,7 +174,25 @@ public final class SegmentStores implements AutoCloseable {
 
     /** Frees idle partitions, and those beyond the budget that were used longest ago. */
     public void evictPartitions() {
+        evictPartitions(SCARCE_COLUMN_TIMEOUT);
+    }
+
+    /** If the budget displaces rows of a window, the columns that have been idle for {@code columnTimeout} go too, so that they fit again. */
+    void evictPartitions(Duration columnTimeout) {
+        boolean isOverBudget = getSizeInBytes(Medium.MEMORY) > budget.getLimitBytes(Medium.MEMORY);
+        Map<SegmentStore, List<Partition>> previous =
+                Maps.toMap(stores.values(), store -> store.getPartitions().getPartitions());
         Arrays.stream(Medium.values()).forEach(this::evictPartitions);
+        if (isOverBudget
+                && previous.entrySet().stream().anyMatch(entry -> hasLostWindow(entry.getKey(), entry.getValue()))) {
+            stores.values().forEach(store -> store.getSource().getDemand().expireColumns(columnTimeout));
+        }
+    }
+
+    private static boolean hasLostWindow(SegmentStore store, List<Partition> previous) {
+        return !Partition.uniteTimes(previous.stream().filter(store::isInWindow).toList())
+                .subtract(Partition.uniteTimes(store.getPartitions().getPartitions()))
+                .isEmpty();
     }
 
     private void evictPartitions(Medium medium) {

@@ -33,7 +33,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -228,6 +227,26 @@ class SegmentStoreTest {
                     .isLessThan(Math.min(loadedBytes, OFF_HEAP_BYTES));
             upsertRecentRows(0, 1000);
             cuts.forEach(positions -> checkQuery(panel, positions, evaluator));
+        }
+    }
+
+    @Test
+    void idleColumnsGiveWayToAWindowThatDoesNotFit() {
+        upsertRows(0, 250_000, _ -> NOW - random.nextLong(300 * SECOND));
+        String window = " FROM orders WHERE t > now() - interval '10 minutes'";
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            Function<CacheRequest.Delta, CacheResult> evaluator =
+                    delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
+            checkQuery(
+                    "SELECT count(channel), sum(store), sum(amount), sum(id)" + window,
+                    tables.getPositions(),
+                    evaluator);
+            long wideBytes = stores.getSizeInBytes(Medium.MEMORY);
+            stores.evictPartitions(Duration.ZERO);
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isLessThan(wideBytes);
+            checkQuery("SELECT count(*)" + window, tables.getPositions(), evaluator);
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> stores.getSizeInBytes(Medium.MEMORY) < wideBytes * 4 / 5);
         }
     }
 
@@ -474,14 +493,6 @@ class SegmentStoreTest {
         foldAllChanges();
         store.trimChanges(untrimmedBytes / 3);
         assertThat(store.getChanges().getSizeInBytes()).isLessThan(untrimmedBytes);
-    }
-
-    @Test
-    void changesOfManyTablesShareAPartOfTheBudget() {
-        SegmentBudget budget = new SegmentBudget(1000, 0, _ -> 0, _ -> 0);
-
-        assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 120L))).isEqualTo(40);
-        assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 1L))).isEqualTo(120);
     }
 
     private void createStore() {
