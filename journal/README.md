@@ -47,6 +47,9 @@ Each file here records one design decision: the problem, the options with their 
 - [varied-panels](varied-panels.md): Incremental joins, distinct counts, percentiles and latest rows.
 - [history-on-disk](history-on-disk.md): Why a worker keeps the history that many shapes read on its disk.
 - [content-changes](content-changes.md): How views outlast imports and retention.
+- [partial-invalidation](partial-invalidation.md): How views and segments outlast changes of columns, shards and the workload.
+- [shared-refreshes](shared-refreshes.md): How many dashboards refresh one view.
+- [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [request-path](request-path.md): The CPU time of a refresh outside the worker.
 - [worker-latency](worker-latency.md): A worker's collector and thread priorities.

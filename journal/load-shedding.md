@@ -29,3 +29,12 @@ busy machine whose load differed between them.
 
 The slow refusals are probably those of the first seconds, while the backlog from before the detection drains and thousands of connections open.
 Refusals do not prefer the clients that were there first.
+
+## Refusals beside an idle cluster
+
+Two benchmark runs had panels refused while the workers were mostly idle and few queries were pending. A simulation shows one way to get there. The limit on running queries follows
+Little's law, and so the mean latency, and the overloaded state ends only when the refusals do. If every fourth query waits 2 s for one node after a surge, those fill the limit, and the
+refusals had not ended after 30 s although the median was 5 ms.
+
+Counting a query for 250 ms instead of 1 s was rejected: a cluster that serves under 500 queries a second would then never drain its backlog. The limit now doubles after each second with refusals and a median below a quarter of
+`gateway.overload-latency`, and returns to normal at a median above half. In the simulation the refusals end within 5 s. Whether this was the cause in those runs is not confirmed.

@@ -285,6 +285,25 @@ class ViewServingTest {
         }
     }
 
+    /** No query runs meanwhile, so the workers have to hand the views over by themselves before they report to be healthy. */
+    @Test
+    void viewsOutliveARollingRestart() throws SQLException {
+        createArchivedTable("orders", true, 5000);
+        List<String> panels = IntStream.range(0, 10)
+                .mapToObj("SELECT kind, count(*), sum(amount) FROM orders WHERE store = %d GROUP BY 1"::formatted)
+                .toList();
+        for (String panel : panels) {
+            startView(panel);
+        }
+        for (String worker : List.of("worker-1", "worker-2", "worker-3", "worker-4")) {
+            cluster.getProcesses().stopNode(worker);
+            cluster.getProcesses().startNode(worker);
+            cluster.getProcesses().waitUntilReady();
+        }
+        checker.execute(writeInsert("orders", 50, 150));
+        assertRefreshed(panels);
+    }
+
     /** Repeats {@code panel} until a view is refreshed, checks that view, and returns all outcomes so far. */
     private Set<CacheOutcome> startView(String panel) throws SQLException {
         Set<CacheOutcome> outcomes = EnumSet.noneOf(CacheOutcome.class);
