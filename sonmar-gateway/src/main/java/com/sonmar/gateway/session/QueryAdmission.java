@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The limit on running queries is a minimum plus the number that ended within {@link #TARGET_LATENCY_NANOS}. By Little's
  * law it binds only if their mean latency exceeds that. Dashboards do not wait for analysts: a long query stops counting, and a
  * statement that was fast the last time starts at once. So does a new one, so that a cold cache can load all shapes in one scan.
+ * Each shape also has a limit of its own, with a minimum of 1, within which it starts whatever the others do.
  */
 public final class QueryAdmission {
     private static final long TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -49,12 +52,22 @@ public final class QueryAdmission {
     /** Queries whose cuts expire while they wait. */
     private final SequencedSet<Permit> priorityQueue = new LinkedHashSet<>();
 
-    private final Deque<Long> recentEndNanos = new ArrayDeque<>();
+    private final Deque<End> recentEnds = new ArrayDeque<>();
+    private final Map<Long, ShapeLoad> loadsByShape = new HashMap<>();
 
     /** A direct-mapped table of recent shapes, and of whether the last query of each was fast. */
     private final long[] shapeHashes = new long[SHAPE_TABLE_SIZE];
 
     private final BitSet fastShapes = new BitSet(SHAPE_TABLE_SIZE);
+
+    private record End(long shapeHash, long nanos) {}
+
+    /** The queries of one shape that count towards its limit, or wait. */
+    private static final class ShapeLoad {
+        private final SequencedSet<Permit> queue = new LinkedHashSet<>();
+        private int runningCount;
+        private int recentEndCount;
+    }
 
     public QueryAdmission(int minLimit, Ticker clock) {
         this.minLimit = minLimit;
@@ -91,29 +104,51 @@ public final class QueryAdmission {
             permit.grant();
         } else {
             permit.queue.add(permit);
-            grantPermits();
+            getLoad(shapeHash).queue.add(permit);
+            grantPermits(shapeHash);
         }
         return permit;
     }
 
-    private synchronized void grantPermits() {
+    /** Grants what the limit of all queries allows, and then what that of {@code shapeHash} does. */
+    private synchronized void grantPermits(long shapeHash) {
         long nowNanos = clock.read();
-        while (!recentEndNanos.isEmpty() && nowNanos - recentEndNanos.getFirst() > TARGET_LATENCY_NANOS) {
-            recentEndNanos.removeFirst();
+        while (!recentEnds.isEmpty() && nowNanos - recentEnds.getFirst().nanos > TARGET_LATENCY_NANOS) {
+            long endedShape = recentEnds.removeFirst().shapeHash;
+            getLoad(endedShape).recentEndCount--;
+            removeIfIdle(endedShape);
         }
         while (isFirstOlder(runningPermits, nowNanos - LONG_QUERY_NANOS)) {
-            runningPermits.removeFirst();
+            runningPermits.getFirst().stopCounting();
         }
         for (SequencedSet<Permit> queue : List.of(priorityQueue, normalQueue)) {
             while (isFirstOlder(queue, nowNanos - MAX_WAIT_NANOS)) {
-                queue.removeFirst().grant();
+                queue.getFirst().grant();
             }
-            while (!queue.isEmpty() && runningPermits.size() - recentEndNanos.size() < minLimit) {
-                Permit next =
-                        isFirstOlder(queue, nowNanos - MAX_FIFO_WAIT_NANOS) ? queue.removeLast() : queue.removeFirst();
-                next.grant();
+            while (!queue.isEmpty() && runningPermits.size() - recentEnds.size() < minLimit) {
+                grantNext(queue, nowNanos);
             }
         }
+        if (loadsByShape.get(shapeHash) instanceof ShapeLoad load) {
+            while (!load.queue.isEmpty() && load.runningCount <= load.recentEndCount) {
+                grantNext(load.queue, nowNanos);
+            }
+            removeIfIdle(shapeHash);
+        }
+    }
+
+    private static void grantNext(SequencedSet<Permit> queue, long nowNanos) {
+        (isFirstOlder(queue, nowNanos - MAX_FIFO_WAIT_NANOS) ? queue.getLast() : queue.getFirst()).grant();
+    }
+
+    private ShapeLoad getLoad(long shapeHash) {
+        return loadsByShape.computeIfAbsent(shapeHash, _ -> new ShapeLoad());
+    }
+
+    private void removeIfIdle(long shapeHash) {
+        loadsByShape.computeIfPresent(
+                shapeHash,
+                (_, load) -> load.queue.isEmpty() && load.runningCount == 0 && load.recentEndCount == 0 ? null : load);
     }
 
     private static int getShapeIndex(long shapeHash) {
@@ -145,7 +180,7 @@ public final class QueryAdmission {
         void waitUntilGranted() {
             try {
                 while (!granted.await(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-                    grantPermits();
+                    grantPermits(shapeHash);
                 }
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
@@ -158,21 +193,37 @@ public final class QueryAdmission {
                 long nowNanos = clock.read();
                 shapeHashes[getShapeIndex(shapeHash)] = shapeHash;
                 fastShapes.set(getShapeIndex(shapeHash), nowNanos - sinceNanos < FAST_QUERY_NANOS);
-                recentEndNanos.add(nowNanos);
+                recentEnds.add(new End(shapeHash, nowNanos));
+                getLoad(shapeHash).recentEndCount++;
             }
         }
 
         @Override
         public void close() {
             synchronized (QueryAdmission.this) {
-                queue.remove(this);
-                runningPermits.remove(this);
+                leaveQueues();
+                stopCounting();
                 unstalledPermits.remove(this);
-                grantPermits();
+                grantPermits(shapeHash);
+            }
+        }
+
+        private void leaveQueues() {
+            if (queue.remove(this)) {
+                getLoad(shapeHash).queue.remove(this);
+            }
+        }
+
+        private void stopCounting() {
+            if (runningPermits.remove(this)) {
+                getLoad(shapeHash).runningCount--;
+                removeIfIdle(shapeHash);
             }
         }
 
         private void grant() {
+            leaveQueues();
+            getLoad(shapeHash).runningCount++;
             sinceNanos = clock.read();
             runningPermits.add(this);
             unstalledPermits.add(this);

@@ -79,7 +79,29 @@ class QueryAdmissionTest {
         assertThat(bypassing.isGranted()).isTrue();
         advanceSeconds(1);
         finishQuery(bypassing);
-        assertThat(requestPermit("SELECT 4").isGranted()).isFalse();
+        assertThat(Stream.generate(() -> requestPermit("SELECT 4"))
+                        .limit(5)
+                        .toList()
+                        .getLast()
+                        .isGranted())
+                .isFalse();
+    }
+
+    /** Its next queries would otherwise time out in the queue, so that it could never be fast again. */
+    @Test
+    void panelThatWasSlowOnceDoesNotWaitBehindAnalysts() {
+        Permit slow = requestPermit("SELECT 1");
+        advanceSeconds(1);
+        finishQuery(slow);
+        advanceSeconds(2);
+        List<Permit> scans = requestScans(400);
+        List<Permit> panels =
+                Stream.generate(() -> requestPermit("SELECT 1")).limit(100).toList();
+        for (Permit panel : panels) {
+            assertThat(panel.isGranted()).isTrue();
+            finishQuery(panel);
+        }
+        assertThat(scans.getLast().isGranted()).isFalse();
     }
 
     @Test
