@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The limit on running queries is a minimum plus the number that ended within {@link #TARGET_LATENCY_NANOS}. By Little's
  * law it binds only if their mean latency exceeds that. Dashboards do not wait for analysts: a long query stops counting, and a
  * statement that was fast the last time starts at once. So does a new one, so that a cold cache can load all shapes in one scan.
+ * The end of a fast statement makes room only for other fast ones, or the dashboards' rate would admit as many analysts.
  * Each shape also has a limit of its own, with a minimum of 1, within which it starts whatever the others do.
  */
 public final class QueryAdmission {
@@ -54,13 +55,15 @@ public final class QueryAdmission {
 
     private final Deque<End> recentEnds = new ArrayDeque<>();
     private final Map<Long, ShapeLoad> loadsByShape = new HashMap<>();
+    private int bypassingCount;
+    private int bypassedEndCount;
 
     /** A direct-mapped table of recent shapes, and of whether the last query of each was fast. */
     private final long[] shapeHashes = new long[SHAPE_TABLE_SIZE];
 
     private final BitSet fastShapes = new BitSet(SHAPE_TABLE_SIZE);
 
-    private record End(long shapeHash, long nanos) {}
+    private record End(long shapeHash, long nanos, boolean hasBypassed) {}
 
     /** The queries of one shape that count towards its limit, or wait. */
     private static final class ShapeLoad {
@@ -101,6 +104,7 @@ public final class QueryAdmission {
         }
         Permit permit = new Permit(shapeHash, hasFreshCut ? normalQueue : priorityQueue);
         if (fastShapes.get(shapeIndex) || (!isRepeated && hasFreshCut)) {
+            permit.hasBypassed = fastShapes.get(shapeIndex);
             permit.grant();
         } else {
             permit.queue.add(permit);
@@ -114,9 +118,10 @@ public final class QueryAdmission {
     private synchronized void grantPermits(long shapeHash) {
         long nowNanos = clock.read();
         while (!recentEnds.isEmpty() && nowNanos - recentEnds.getFirst().nanos > TARGET_LATENCY_NANOS) {
-            long endedShape = recentEnds.removeFirst().shapeHash;
-            getLoad(endedShape).recentEndCount--;
-            removeIfIdle(endedShape);
+            End end = recentEnds.removeFirst();
+            bypassedEndCount -= end.hasBypassed ? 1 : 0;
+            getLoad(end.shapeHash).recentEndCount--;
+            removeIfIdle(end.shapeHash);
         }
         while (isFirstOlder(runningPermits, nowNanos - LONG_QUERY_NANOS)) {
             runningPermits.getFirst().stopCounting();
@@ -125,7 +130,9 @@ public final class QueryAdmission {
             while (isFirstOlder(queue, nowNanos - MAX_WAIT_NANOS)) {
                 queue.getFirst().grant();
             }
-            while (!queue.isEmpty() && runningPermits.size() - recentEnds.size() < minLimit) {
+            while (!queue.isEmpty()
+                    && runningPermits.size() - recentEnds.size() + Math.max(0, bypassedEndCount - bypassingCount)
+                            < minLimit) {
                 grantNext(queue, nowNanos);
             }
         }
@@ -168,6 +175,9 @@ public final class QueryAdmission {
         /** When it was requested, and then when it was granted. */
         private long sinceNanos = clock.read();
 
+        /** Whether it started at once because its shape was fast. */
+        private boolean hasBypassed;
+
         private Permit(long shapeHash, SequencedSet<Permit> queue) {
             this.shapeHash = shapeHash;
             this.queue = queue;
@@ -193,7 +203,8 @@ public final class QueryAdmission {
                 long nowNanos = clock.read();
                 shapeHashes[getShapeIndex(shapeHash)] = shapeHash;
                 fastShapes.set(getShapeIndex(shapeHash), nowNanos - sinceNanos < FAST_QUERY_NANOS);
-                recentEnds.add(new End(shapeHash, nowNanos));
+                recentEnds.add(new End(shapeHash, nowNanos, hasBypassed));
+                bypassedEndCount += hasBypassed ? 1 : 0;
                 getLoad(shapeHash).recentEndCount++;
             }
         }
@@ -216,6 +227,7 @@ public final class QueryAdmission {
 
         private void stopCounting() {
             if (runningPermits.remove(this)) {
+                bypassingCount -= hasBypassed ? 1 : 0;
                 getLoad(shapeHash).runningCount--;
                 removeIfIdle(shapeHash);
             }
@@ -223,6 +235,7 @@ public final class QueryAdmission {
 
         private void grant() {
             leaveQueues();
+            bypassingCount += hasBypassed ? 1 : 0;
             getLoad(shapeHash).runningCount++;
             sinceNanos = clock.read();
             runningPermits.add(this);

@@ -105,6 +105,14 @@ class QueryAdmissionTest {
     }
 
     @Test
+    void rateOfFastPanelsAdmitsNoAnalysts() {
+        for (int index = 0; index < 1000; index++) {
+            finishQuery(requestPermit("SELECT 1"));
+        }
+        assertThat(requestScans(400).stream().filter(Permit::isGranted)).hasSize(2);
+    }
+
+    @Test
     void stalledQueryEndsTheBypassOfItsShape() {
         finishQuery(requestPermit(SCAN));
         assertThat(requestScans(3)).allMatch(Permit::isGranted);
