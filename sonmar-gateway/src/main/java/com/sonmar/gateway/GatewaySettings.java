@@ -7,7 +7,11 @@ import java.util.List;
 /** Settings of the gateway role. */
 public final class GatewaySettings {
     public static final Setting<Integer> MAX_CONNECTIONS = Setting.ofInteger(
-            "gateway.max-connections", 10_000, 1, 1_000_000, "SQL connections that one gateway accepts.");
+            "gateway.max-connections",
+            25_000,
+            1,
+            1_000_000,
+            "SQL connections that one gateway accepts. The user sonmar may open 16 more.");
     public static final Setting<Long> MAX_MESSAGE_SIZE = Setting.ofByteSize(
             "gateway.max-message-size",
             "64MiB",
