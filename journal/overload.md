@@ -40,3 +40,17 @@ before it. A query that runs for 3 s now ends its shape's bypass. That showed no
 
 The queue refuses nothing: a timeout would fail the queries of a closed loop of analysts, which succeed if they wait. Writes have no
 admission control. `TRUNCATE` is the slowest DDL step, at a mean of 7 s against 2 s, probably because its compare-and-set spans a cut round.
+
+## Panels behind analysts
+
+Beside 400 analysts in a closed loop, 828 of 1,385 refreshes timed out. The guess was the workers' memory. A thread dump showed 258 queries waiting for admission. A panel that took over 100 ms once lost its
+bypass, its later queries timed out in the queue behind the analysts, and so it never became fast again. A second dump showed about 300 analysts running against a limit of 32, because every panel that ended raised that limit.
+
+| Change | Failed refreshes | Median | p99 | Load average |
+| --- | --- | --- | --- | --- |
+| None | 828 of 1,385 | Timeout | Timeout | 150 |
+| Each shape may run once, plus once for each of its own successes in the last second | 0 of 1,500 | 132 ms | 516 ms | 250 |
+| That, and the ends of fast shapes admit no slow queries | 0 of 1,481 | 64 ms | 618 ms | 213 |
+
+Each row is one run with 100 refreshes a second on 32 shared cores, so only the failures are significant. Without analysts the p99 was about 30 ms, so they still delay panels. Their first executions
+also count as a burst, and start views that are too large to keep before they scan.
