@@ -37,6 +37,9 @@ is idempotent, and too early is harmless: a late read writes its row again.
   databases. Those stop only if they really lack a key.
 - **A table's last read is marked.** The marker `first` wins over `last_in_data_collection`, so a first table with one row has no end. Ten idle seconds end it. Compaction can remove the last read too, so a streamed change also ends a snapshot.
 - **Between a read and a change, the later one must win.** The stream has every change after a blocking or incremental snapshot's position, so the change is always safe. That removed the need for clocks there.
+- **A table that passes the check is right.** A tester, which is a model, replaced a table, dropped a partition, and rewrote a column. None has an event, and each state passed by itself. The progress now has the
+  table's identity, and each check compares it with the last. A new `relfilenode` alone would also stop a source at `VACUUM FULL`, so a column counts as rewritten only if its definition changed too.
+  That still stops at a widening from `integer` to `bigint`, because the catalog does not keep `USING`. An attached partition resembles a new one, and a truncated one a vacuumed one.
 
 ## Rejected
 

@@ -9,10 +9,13 @@ import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.check.CompactionGuard;
 import com.sonmar.kafka.debezium.check.StaleRowCheck;
+import com.sonmar.kafka.debezium.check.TableIdentity;
+import com.sonmar.kafka.debezium.check.UpstreamMonitor;
 import com.sonmar.metadata.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -107,6 +110,15 @@ final class RecordCopier implements AutoCloseable {
         } catch (RuntimeException e) {
             memory.close();
             throw e;
+        }
+    }
+
+    /** Throws if {@code monitor} has found a problem, and stores what it has seen of the source table. */
+    void checkUpstream(UpstreamMonitor monitor) {
+        TableIdentity identity = monitor.pollCheck(() -> resolveLayout().table(), progress.sourceTable());
+        if (!Objects.equals(identity, progress.sourceTable())) {
+            waitForCommit();
+            commitProgress(progress.toBuilder().setSourceTable(identity));
         }
     }
 

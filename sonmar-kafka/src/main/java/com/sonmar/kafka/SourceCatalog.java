@@ -10,6 +10,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.TopicInspector;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.log.LogRegister;
 import com.sonmar.metadata.Catalog;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, alters and drops sources. Each method returns the new catalog, which the caller publishes. */
 public record SourceCatalog(TaskServices services) {
@@ -34,7 +36,8 @@ public record SourceCatalog(TaskServices services) {
         SourceOptions.checkStorable(givenOptions);
         SourceOptions options = new SourceOptions(givenOptions);
         checkCreation(services.catalogs().readLatest(), name, tableName, options);
-        checkUpstream(options, services.catalogs().readLatest().getTable(tableName));
+        TableIdentity sourceTable =
+                checkUpstream(options, services.catalogs().readLatest().getTable(tableName));
         SourceStart start = ClientFactory.callWithClients(options, services.secrets(), SourceStart::readStart);
         TopicInspector.Topic topic = start.topic();
         int taskCount = Math.min(options.getTaskCount(), topic.partitionCount());
@@ -51,6 +54,7 @@ public record SourceCatalog(TaskServices services) {
                                 MessageCodec.encode(TaskProgress.EMPTY.toBuilder()
                                         .putPositions(Maps.filterKeys(
                                                 start.positions(), partition -> partition % taskCount == index))
+                                        .setSourceTable(sourceTable)
                                         .setUnreadSince(start.unreadSinceMillis())
                                         .buildProgress())))
                         .toList());
@@ -144,9 +148,9 @@ public record SourceCatalog(TaskServices services) {
         return new SourceOptions(merged);
     }
 
-    private void checkUpstream(SourceOptions options, TableEntry table) {
+    private @Nullable TableIdentity checkUpstream(SourceOptions options, TableEntry table) {
         options.checkAddresses();
-        new UpstreamCheck(options, services.secrets()).checkSource(table.definition());
+        return new UpstreamCheck(options, services.secrets()).checkSource(table.definition());
     }
 
     private static void checkCreation(Catalog catalog, String name, String tableName, SourceOptions options) {

@@ -120,8 +120,7 @@ final class SourceTask implements Runnable {
         }
         try (RecordCopier copier = new RecordCopier(id, services, readers, register)) {
             while (stopSignal.getCount() > 0) {
-                monitor.pollCheck(() -> BatchLayout.create(services.catalogs().getCached(), id.source())
-                        .table());
+                copier.checkUpstream(monitor);
                 copier.copyBatch();
             }
         }

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.check.StaleRowCheck;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreadSinceMillis the time from which Kafka must retain tombstones for the task; null if it needs none yet
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
+ * @param sourceTable null until a Debezium source has been checked
  * @param partialBatches what an earlier release has written of the records after {@code offsets}
  */
 public record TaskProgress(
@@ -37,10 +39,23 @@ public record TaskProgress(
         @Nullable String stopReason,
         boolean needsStaleRowCheck,
         SnapshotState snapshots,
+        @Nullable TableIdentity sourceTable,
         List<PartialBatch> partialBatches) {
     static final int FORMAT_VERSION = 3;
     static final TaskProgress EMPTY = new TaskProgress(
-            FORMAT_VERSION, Map.of(), Map.of(), 0, 0, null, null, null, null, false, SnapshotState.EMPTY, List.of());
+            FORMAT_VERSION,
+            Map.of(),
+            Map.of(),
+            0,
+            0,
+            null,
+            null,
+            null,
+            null,
+            false,
+            SnapshotState.EMPTY,
+            null,
+            List.of());
     private static final int MAX_ERROR_LENGTH = 1000;
 
     public TaskProgress {
@@ -83,6 +98,7 @@ public record TaskProgress(
         private @Nullable String stopReason;
         private boolean needsStaleRowCheck;
         private SnapshotState snapshots;
+        private @Nullable TableIdentity sourceTable;
         private final List<PartialBatch> partialBatches;
 
         private Builder(TaskProgress start) {
@@ -95,6 +111,7 @@ public record TaskProgress(
             stopReason = start.stopReason;
             needsStaleRowCheck = start.needsStaleRowCheck;
             snapshots = start.snapshots;
+            sourceTable = start.sourceTable;
             partialBatches = new ArrayList<>(start.partialBatches);
         }
 
@@ -148,6 +165,11 @@ public record TaskProgress(
             return this;
         }
 
+        Builder setSourceTable(@Nullable TableIdentity identity) {
+            sourceTable = identity;
+            return this;
+        }
+
         Builder addPartialBatch(PartialBatch batch) {
             partialBatches.add(batch);
             return this;
@@ -170,6 +192,7 @@ public record TaskProgress(
                     stopReason,
                     needsStaleRowCheck,
                     snapshots,
+                    sourceTable,
                     partialBatches.stream()
                             .filter(batch -> batch.endsAfter(offsets))
                             .toList());

@@ -72,6 +72,14 @@ class DebeziumCheckTest extends KafkaFixture {
     }
 
     @Test
+    void aSourceStopsIfItsTableIsReplaced() throws Exception {
+        createTables("replaced", "id bigint PRIMARY KEY, total bigint");
+        createSource("replaced", ", format = 'debezium', paused = true, " + formatCheckOptions("replaced"));
+        executeUpstream("DROP TABLE replaced; CREATE TABLE replaced (id bigint PRIMARY KEY, total bigint)");
+        assertStaysStopped("replaced", "was replaced");
+    }
+
+    @Test
     void aStoredSourceRunsUncheckedUntilItGetsTheAddresses() throws Exception {
         createTables("stored", "id bigint PRIMARY KEY, total bigint");
         createSource("stored", ", paused = true");

@@ -8,7 +8,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -40,6 +42,17 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
             FROM pg_publication p JOIN pg_publication_tables t USING (pubname)
             WHERE p.pubname = ? AND t.schemaname || '.' || t.tablename = ?""";
 
+    /** One statement, so that its rows are of one state of the catalog. */
+    private static final String IDENTITY_QUERY = """
+            SELECT c.oid::bigint AS id, c.relfilenode::bigint AS file_node, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod) AS type,
+              a.xmin::text::bigint AS version,
+              EXISTS (SELECT FROM pg_attribute m WHERE m.attname = a.attname AND m.atthasmissing
+                AND m.attrelid IN (SELECT c.oid UNION SELECT relid FROM pg_partition_tree(c.oid))) AS has_missing_value
+            FROM pg_class root JOIN pg_namespace n ON n.oid = root.relnamespace
+              JOIN pg_class c ON c.oid IN (SELECT root.oid UNION SELECT relid FROM pg_partition_tree(root.oid))
+              LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND c.oid = root.oid AND a.attnum > 0 AND NOT a.attisdropped
+            WHERE n.nspname || '.' || root.relname = ? ORDER BY a.attnum""";
+
     /** Debezium omits an array of these, or sends NULL for it. */
     private static final Set<String> UNSENT_ELEMENT_TYPES =
             Set.of("bit", "interval", "money", "name", "point", "refcursor", "varbit", "xml");
@@ -69,6 +82,27 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
             checkPublication(table.getLong("id"), problems);
         }
         return problems;
+    }
+
+    TableIdentity readIdentity() throws SQLException {
+        Map<Long, Long> fileNodes = new HashMap<>();
+        List<TableIdentity.SourceColumn> columns = new ArrayList<>();
+        try (PreparedStatement query = prepareQuery(IDENTITY_QUERY, tableName);
+                ResultSet rows = query.executeQuery()) {
+            while (rows.next()) {
+                fileNodes.put(rows.getLong("id"), rows.getLong("file_node"));
+                if (rows.getString("attname") instanceof String name) {
+                    columns.add(new TableIdentity.SourceColumn(
+                            rows.getInt("attnum"),
+                            name,
+                            rows.getString("type"),
+                            rows.getLong("version"),
+                            rows.getBoolean("has_missing_value"),
+                            false));
+                }
+            }
+        }
+        return new TableIdentity(fileNodes, columns);
     }
 
     /** Returns whether an update can omit a column of {@code target} because it is large and unchanged. */

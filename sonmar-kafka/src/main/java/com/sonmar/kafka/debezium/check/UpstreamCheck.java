@@ -4,41 +4,62 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.debezium.decode.DebeziumEvents;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what no event shows: the settings of a source's connector, and the definition of its table in the database. */
 public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** Throws SQLSTATE 55000 with the changes that the source needs. It does nothing for an unchecked source. */
-    public void checkSource(TableDefinition table) {
-        findProblems(table).ifPresent(problems -> {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", problems);
-        });
+    /**
+     * @param problems describes the changes that the source needs, or those that its table has missed; null if there are none
+     * @param identity null for an unchecked source, or one without a table name
+     */
+    record Result(@Nullable String problems, @Nullable TableIdentity identity) {}
+
+    /** Throws SQLSTATE 55000 with the changes that the source needs. Returns null for an unchecked source. */
+    public @Nullable TableIdentity checkSource(TableDefinition table) {
+        Result result = inspectSource(table, null);
+        if (result.problems() != null) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", result.problems());
+        }
+        return result.identity();
     }
 
-    /** Describes the changes that the source needs. Throws if the connector or the database does not answer. */
-    public Optional<String> findProblems(TableDefinition table) {
+    /** Throws if the connector or the database does not answer. {@code previous} is the result of the last check, if there was one. */
+    Result inspectSource(TableDefinition table, @Nullable TableIdentity previous) {
         if (!options.isChecked()) {
-            return Optional.empty();
+            return new Result(null, null);
         }
         ConnectorConfig connector = fetchConfig();
         List<String> problems = connector.listProblems();
-        options.findValue("source_table")
+        String tableName = options.findValue("source_table")
                 .or(() -> connector.findTableName(options.getTopic()))
-                .ifPresentOrElse(
-                        name -> problems.addAll(checkTable(connector, name, table)),
-                        () -> problems.add(
-                                "set option source_table, because the topic's name does not start with the connector's topic.prefix"));
-        return problems.isEmpty()
-                ? Optional.empty()
-                : Optional.of("the events may not reproduce the source table: " + String.join("; ", problems));
+                .orElse(null);
+        TableIdentity identity = null;
+        if (tableName == null) {
+            problems.add(
+                    "set option source_table, because the topic's name does not start with the connector's topic.prefix");
+        } else {
+            identity = checkTable(connector, tableName, table, problems);
+        }
+        if (identity != null && previous != null) {
+            DebeziumEvents events = new DebeziumEvents(table);
+            identity = identity.inheritBackfills(previous);
+            identity.findRowChange(previous, name -> events.findColumn(name) != null)
+                    .ifPresent(problems::add);
+        }
+        return new Result(
+                problems.isEmpty()
+                        ? null
+                        : "the events may not reproduce the source table: " + String.join("; ", problems),
+                identity);
     }
 
     /** Returns whether the connector is known to take no blocking snapshots. */
@@ -55,7 +76,8 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
                 TIMEOUT);
     }
 
-    private List<String> checkTable(ConnectorConfig connector, String tableName, TableDefinition table) {
+    private TableIdentity checkTable(
+            ConnectorConfig connector, String tableName, TableDefinition table, List<String> problems) {
         String url = options.findValue("database_url").orElseThrow();
         Properties properties = new Properties();
         // Without a password, the driver would send one from the gateway's .pgpass file.
@@ -67,7 +89,9 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
         properties.setProperty("loginTimeout", Long.toString(TIMEOUT.toSeconds()));
         properties.setProperty("socketTimeout", Long.toString(TIMEOUT.toSeconds()));
         try (Connection connection = DriverManager.getConnection(url, properties)) {
-            return new SourceTableCheck(connection, connector, tableName).listProblems(table);
+            SourceTableCheck check = new SourceTableCheck(connection, connector, tableName);
+            problems.addAll(check.listProblems(table));
+            return check.readIdentity();
         } catch (SQLException e) {
             throw SqlState.SYSTEM_ERROR.toException("cannot read the catalog of %s: %s", url, e.getMessage());
         }

@@ -16,27 +16,30 @@ public final class UpstreamMonitor {
 
     private final UpstreamCheck check;
     private long startNanos = System.nanoTime() - INTERVAL.toNanos();
-    private volatile @Nullable String problems;
+    private volatile UpstreamCheck.Result result = new UpstreamCheck.Result(null, null);
 
     public UpstreamMonitor(UpstreamCheck check) {
         this.check = check;
     }
 
-    /** Throws if a check has found a problem, and starts the next one if it is due. */
-    public void pollCheck(Supplier<TableDefinition> getTable) {
-        if (problems instanceof String found) {
-            throw SourceStoppedException.requireReload("%s", found);
+    /** Throws if a check has found a problem, and starts the next one if it is due. Returns the identity to store in place of {@code stored}. */
+    public @Nullable TableIdentity pollCheck(Supplier<TableDefinition> getTable, @Nullable TableIdentity stored) {
+        UpstreamCheck.Result last = result;
+        if (last.problems() instanceof String problems) {
+            throw SourceStoppedException.requireReload("%s", problems);
         }
+        TableIdentity identity = last.identity() != null ? last.identity() : stored;
         if (check.options().isChecked() && System.nanoTime() - startNanos >= INTERVAL.toNanos()) {
             startNanos = System.nanoTime();
             TableDefinition table = getTable.get();
-            Thread.ofPlatform().name("kafka-check").daemon().start(() -> runCheck(table));
+            Thread.ofPlatform().name("kafka-check").daemon().start(() -> runCheck(table, identity));
         }
+        return identity;
     }
 
-    private void runCheck(TableDefinition table) {
+    private void runCheck(TableDefinition table, @Nullable TableIdentity previous) {
         try {
-            check.findProblems(table).ifPresent(found -> problems = found);
+            result = check.inspectSource(table, previous);
         } catch (SonmarException e) {
             LOGGER.warn("Cannot check the source of {}: {}", check.options(), e.getMessage());
         }

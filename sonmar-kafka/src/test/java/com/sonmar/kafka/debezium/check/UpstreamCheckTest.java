@@ -23,6 +23,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks tables of a real PostgreSQL, and the settings that a mock of Kafka Connect's REST API returns. */
 class UpstreamCheckTest {
@@ -154,6 +156,55 @@ class UpstreamCheckTest {
         assertThat(findProblems(Map.of("source_table", "public.parts"))).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            DROP TABLE parts; CREATE TABLE parts (id bigint PRIMARY KEY); ALTER PUBLICATION dbz_publication SET TABLE parts | was replaced
+            DROP TABLE part                                                     | partition
+            ALTER TABLE parts ALTER note TYPE integer USING note * 100          | "note"
+            ALTER TABLE parts DROP note, ADD note integer                       | "note"
+            ALTER TABLE parts ALTER other TYPE bigint USING other * 100         | ``
+            ALTER TABLE parts ALTER note SET DEFAULT 5, ADD extra int DEFAULT 5 | ``
+            CREATE TABLE later PARTITION OF parts FOR VALUES FROM (10) TO (20)  | ``
+            VACUUM FULL parts                                                   | ``
+            """)
+    void ddlThatChangesCopiedRowsIsDetected(String sql, String expectedProblem) throws Exception {
+        String problems = findProblemsAfter(sql);
+        assertThat(problems).contains(expectedProblem);
+        assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the catalog is that of a new partition", withExceptions = AssertionError.class)
+    void anAttachedPartitionWithRowsIsDetected() throws Exception {
+        assertThat(
+                        findProblemsAfter(
+                                "CREATE TABLE later (LIKE parts); INSERT INTO later VALUES (10); ALTER TABLE parts ATTACH PARTITION later DEFAULT"))
+                .isNotEmpty();
+    }
+
+    @Test
+    void aColumnWithADefaultIsDetectedOnceItIsCopied() throws Exception {
+        TableDefinition keysOnly = TABLE.withColumns(TABLE.columns().subList(0, 1));
+        UpstreamCheck check = createCheck(Map.of());
+        executeSql("ALTER TABLE orders DROP note");
+        TableIdentity identity = check.checkSource(keysOnly);
+        executeSql("ALTER TABLE orders ADD note text DEFAULT 'none'");
+        UpstreamCheck.Result result = check.inspectSource(keysOnly, identity);
+        assertThat(result.problems()).isNull();
+        assertThat(check.inspectSource(TABLE, result.identity()).problems()).contains("\"note\"", "default");
+    }
+
+    private static String findProblemsAfter(String sql) throws SQLException {
+        executeSql("""
+                CREATE TABLE parts (id bigint PRIMARY KEY, note integer, other integer) PARTITION BY RANGE (id);
+                CREATE TABLE part PARTITION OF parts FOR VALUES FROM (0) TO (10);
+                ALTER PUBLICATION dbz_publication SET TABLE parts; ALTER PUBLICATION dbz_publication SET (publish_via_partition_root = true)""");
+        UpstreamCheck check = createCheck(Map.of("source_table", "public.parts"));
+        TableIdentity identity = check.checkSource(TABLE);
+        executeSql(sql);
+        return Objects.toString(check.inspectSource(TABLE, identity).problems(), "");
+    }
+
     @Test
     void signalsAllowBlockingSnapshots() throws Exception {
         assertThat(createCheck(Map.of()).excludesBlockingSnapshots()).isTrue();
@@ -195,7 +246,7 @@ class UpstreamCheckTest {
     }
 
     private static String findProblems(Map<String, String> options) {
-        return createCheck(options).findProblems(TABLE).orElse("");
+        return Objects.toString(createCheck(options).inspectSource(TABLE, null).problems(), "");
     }
 
     private static UpstreamCheck createCheck(Map<String, String> overrides) {
