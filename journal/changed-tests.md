@@ -147,3 +147,36 @@ A model that wrote none of these changes read their removed and changed test lin
 | `KafkaSourceTest`, `KafkaMemoryTest`, `KafkaReportingTest` | A stored pending batch is finished by resuming the source. Batches that some shards have are in `ProgressRegisterTest`, because the log no longer writes them. |
 | `FeedCrashTest` | It no longer expects a repeated batch in the log, and checks the exact counts. |
 | `KafkaRestoreTest`, `KafkaBucketRestoreTest` | The source must continue exactly once, where it could lose its offsets. |
+
+## Review of the atomic commit, Debezium and serving changes
+
+A model that wrote none of these changes read the changed and removed lines of the fault, restore, retry, Kafka and serving tests, from `032aa99f` to `af82c537`.
+It ran no test. It ran the doubtful SQL cases on local clusters of both releases. Of the deleted tests of `sonmar-ingest`, and of `DebeziumFidelityTest`, it compared only the names.
+
+These deleted cases still applied, and failed. `ae92e2bd` fixes each and has a test of it, which a second run on a cluster confirmed.
+
+| Deleted case | At `213527d1` |
+| --- | --- |
+| `DestructiveCommitTest`, `MessageRollbackTest`: a copy, `CALL` and the removal of the source in one message | A concurrent row was lost, where `032aa99f` refused. |
+| `DestructiveRetryTest`: the retry of a message with two transactions | It emptied a table and succeeded, where `032aa99f` refused. |
+| `MessageIsolationTest`: an upsert from its own table in `REPEATABLE READ` | It lost an update, where `032aa99f` refused. |
+| `MessageRollbackTest`: a retried upsert after a repeated `DELETE` that removed nothing | It failed with `55000`. |
+
+These are less strict:
+
+| Test | Verdict |
+| --- | --- |
+| `RetryCutTest`, deleted | Its watermark cases have counterparts only within one transaction. At `35edf771`, a retry with a `CALL` between the copy and the watermark advanced it past an uncopied row, where `032aa99f` refused. |
+| `DestructiveRetryTest`, `OpenSqlBugTest` | The expected failures of a rebuild in a separate message and of a skipped statement's count in a block are deleted. The first still empties its table, as does a separate `DELETE` in another session, now with a warning; [no fix exists](transaction-retries.md). |
+| `StoredClusterTest` | A retried statement of releases 0.1.0 and 0.2.0 had to report its count, and must now fail with `55006`. The changelog says so. |
+| `SchemaCommitTest.alternatesWritesAndTheChangesOfTheirColumns` | Its concurrent `UPDATE` became an `INSERT` of another key. The original now fails with `40001`. |
+| `ConcurrentMessageTest`, `RenameCommitTest`, `DestructiveCommitTest`, `AtomicMessageTest` | A keyed reload or a rotation beside a writer, a write or import beside a rename or a dropped column, and 1.2 MB of DDL succeeded, and must now fail whole. None loses a row. |
+| `FullDiskTest`, `KeyedWriter` | After the keys expire, 90% of an empty disk's count must fit instead of 1,000. Retries on a full disk have no parts, so a whole retry is not tested there. |
+| `RestoreProofTest` | It checks no loss report for a proper subset of the disks that cannot replay from the backup's cut. Otherwise it is stricter: two shards, trims, and no loss with all disks. |
+| `LateAcknowledgementTest`, `DataShardScenarioTest` | Their five cases have no counterpart for the commit shard. One slows only reads now, and one waits 200 ms for its repair. |
+| `KafkaFencingTest`, `FeedCrashTest` | They no longer prove that a fault met an unfinished batch. `ProgressRegisterTest` scripts that. |
+| `QueryAdmissionTest` | A shape's fifth concurrent query must wait instead of its first, since each shape has its own limit. |
+
+The rest is as strict or stricter. The simulations keep their seed counts, fault periods and timeouts, and gain checks; the random log simulation always has a staging timeout of 1 s.
+`LogScenarioTest` and `PartialFaultTest` also run against the commit shard, and `bench chaos` only gains streams and checks. The other deleted tests cover the completion of partial writes,
+write locks and timers, which are gone. The other deleted expected failures of lost rows have passing counterparts.
