@@ -54,6 +54,7 @@ One transaction avoids all three. Inside `BEGIN`, a statement before the key rep
 A checker of concurrent, retried transactions on a real cluster found two faults in about 14,000 statements. In both, the first attempt's `COMMIT` arrived while its retry's block was open.
 The retry found only its second key, whose outcome has no row counts, and failed with `22023`; every lookup now includes the first key. And it succeeded although it had reported
 other row counts than the recorded ones; that is now `40001`, and the next retry reports the recorded counts.
+After both fixes, one run of 90 s with nine kills and pauses had 27,560 statements and no violation.
 
 The same tester found three ways in which a transaction lost its key or hid its outcome. `CREATE TABLE IF NOT EXISTS ... AS` discarded the key when the first attempt's table existed; it now adds a write of no rows.
 `ROLLBACK TO` did not give back a key that was set before `BEGIN`. And a retry whose own DDL had made a name invalid failed with `42P07` or `42P01`; if its key is known by then, the error is `55000` and says that it was applied.
