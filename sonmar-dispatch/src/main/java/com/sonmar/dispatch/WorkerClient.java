@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
@@ -79,7 +80,7 @@ public final class WorkerClient {
                 this::probeWorker,
                 new WorkerStatuses(
                         worker -> rpc.call(worker.rpcAddress(), WorkerProtocol.GET_STATUS, true, workerTimeout),
-                        System::nanoTime));
+                        Ticker.systemTicker()::read));
     }
 
     private boolean probeWorker(Member worker) {
