@@ -10,9 +10,13 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.reflect.AccessFlag;
@@ -256,22 +260,41 @@ final class ClassRewriter implements ClassFileTransformer {
     }
 
     private static void emitElement(CodeBuilder code, String className, CodeElement element) {
-        if (element instanceof InvokeInstruction call) {
-            String callee = call.owner().asInternalName() + "." + call.name().stringValue();
-            for (CallRule rule : CALL_RULES) {
-                if (rule.callee().equals(callee) && hasPrefix(className, rule.callers())) {
-                    rule.hook().emitCall(code);
-                    return;
-                }
-            }
-        }
         switch (element) {
+            case InvokeInstruction call
+            when findHook(className, call.owner().asSymbol(), call.name().stringValue()) instanceof HookCall hook ->
+                hook.emitCall(code);
+            case InvokeDynamicInstruction call
+            when className.startsWith(PRODUCT) -> code.invokedynamic(redirectMethodReferences(className, call));
             case FieldInstruction field
             when className.startsWith(SALT_USER) && field.name().equalsString("SALT32L") -> code.lconst_0();
             case FieldInstruction field
             when className.startsWith(SALT_USER) && field.name().equalsString("REVERSE") -> code.iconst_0();
             default -> code.with(element);
         }
+    }
+
+    /** A reference such as {@code System::nanoTime} has no call instruction. */
+    private static DynamicCallSiteDesc redirectMethodReferences(String className, InvokeDynamicInstruction call) {
+        ConstantDesc[] arguments = call.bootstrapArgs().toArray(new ConstantDesc[0]);
+        for (int index = 0; index < arguments.length; index++) {
+            if (arguments[index] instanceof DirectMethodHandleDesc handle
+                    && findHook(className, handle.owner(), handle.methodName()) instanceof HookCall hook) {
+                arguments[index] = hook.toHandle();
+            }
+        }
+        return call.invokedynamic().asSymbol().withArgs(arguments);
+    }
+
+    private static @Nullable HookCall findHook(String className, ClassDesc owner, String methodName) {
+        String descriptor = owner.descriptorString();
+        String callee = descriptor.substring(1, descriptor.length() - 1) + "." + methodName;
+        for (CallRule rule : CALL_RULES) {
+            if (rule.callee().equals(callee) && hasPrefix(className, rule.callers())) {
+                return rule.hook();
+            }
+        }
+        return null;
     }
 
     private static boolean hasPrefix(String className, List<String> prefixes) {

@@ -2,6 +2,8 @@ package com.sonmar.simulation.agent;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -18,6 +20,10 @@ record HookCall(String name, MethodTypeDesc type) {
                 .orElseThrow();
         MethodType type = MethodType.methodType(method.getReturnType(), method.getParameterTypes());
         return new HookCall(name, MethodTypeDesc.ofDescriptor(type.descriptorString()));
+    }
+
+    DirectMethodHandleDesc toHandle() {
+        return MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, HOOKS, name, type);
     }
 
     void emitCall(CodeBuilder code) {
