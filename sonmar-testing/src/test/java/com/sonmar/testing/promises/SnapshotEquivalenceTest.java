@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class SnapshotEquivalenceTest {
     private static final int STEP_COUNT = 60;
+    private static final int MAX_STEP_COUNT = 4 * STEP_COUNT;
+    private static final int MIN_SNAPSHOT_COUNT = 9;
     private static final int KEY_COUNT = 120;
     private static final long FIRST_SECOND =
             Instant.parse("2024-03-01T00:00:00Z").getEpochSecond();
@@ -105,13 +107,14 @@ class SnapshotEquivalenceTest {
                 "CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint, changed_at timestamptz) WITH (buckets = 7, time_column = 'changed_at')");
         pin = acquireLatestPin();
         try {
-            for (int step = 0; step < STEP_COUNT; step++) {
+            // A call of sonmar.tier commits no snapshot unless the log has grown, so a seed may need further steps.
+            for (int step = 0; step < (snapshotIds.size() < MIN_SNAPSHOT_COUNT ? MAX_STEP_COUNT : STEP_COUNT); step++) {
                 runRandomStep();
                 checkSnapshots(recordState());
                 checkSnapshots(states.get(random.nextInt(states.size())));
             }
             movePinAndExpire("orders");
-            assertThat(snapshotIds).as("the snapshots that were read").hasSizeGreaterThan(8);
+            assertThat(snapshotIds).as("the snapshots that were read").hasSizeGreaterThanOrEqualTo(MIN_SNAPSHOT_COUNT);
             // The pin's release reaches the metadata asynchronously, so the first expiry may still see it.
             await("deletion of a file that was read")
                     .atMost(Duration.ofMinutes(1))
