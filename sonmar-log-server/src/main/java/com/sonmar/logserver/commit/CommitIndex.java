@@ -79,7 +79,7 @@ public final class CommitIndex {
 
     private CompletableFuture<Void> awaitEntry(CommitTracker tracker, long position, Duration maxWait) {
         return isCurrent || position < tracker.getCommittedEnd()
-                ? tracker.awaitCommit(position + 1, maxWait)
+                ? tracker.awaitCommitOrTimeout(position + 1, maxWait)
                 : CompletableFuture.failedFuture(createStaleError());
     }
 

@@ -35,7 +35,7 @@ public record RecordReader(EntryReader reader, CommitIndex index, Supplier<Shard
             return CompletableFuture.completedFuture(null);
         }
         return shard.findLeader() instanceof Leader leader
-                ? leader.getCommits().awaitCommit(request.fromIndex() + 1, request.maxWait())
+                ? leader.getCommits().awaitCommitOrTimeout(request.fromIndex() + 1, request.maxWait())
                 : index.awaitRecord(request.fromIndex(), request.maxWait());
     }
 

@@ -36,7 +36,7 @@ public final class CommitTracker {
     }
 
     /** Like {@link #awaitCommit(long)}, but the future also completes after {@code maxWait}. */
-    public CompletableFuture<Void> awaitCommit(long endPosition, Duration maxWait) {
+    public CompletableFuture<Void> awaitCommitOrTimeout(long endPosition, Duration maxWait) {
         CompletableFuture<Void> waiter = awaitCommit(endPosition);
         if (!waiter.isDone()) {
             EventLoop.Timer timer = loop.schedule(maxWait, () -> {

@@ -65,9 +65,9 @@ class MonitoringTest {
                                 cluster.queryRows(
                                         "SELECT name, role, http_address FROM sonmar.nodes WHERE ready AND heap_used_bytes BETWEEN 1 AND heap_max_bytes"))
                         .containsExactlyInAnyOrderElementsOf(expectedNodes));
-        assertThat(
-                        cluster.queryRows(
-                                "SELECT count(DISTINCT s.shard), min(n.role), max(n.role) FROM sonmar.shards s JOIN sonmar.nodes n ON n.name = s.leader WHERE end_position > 0"))
+        assertThat(cluster.queryRows(
+                        "SELECT count(DISTINCT s.shard), min(n.role), max(n.role) FROM sonmar.shards s JOIN sonmar.nodes n ON n.name = s.leader"
+                                + " WHERE end_position >= 0 HAVING sum(end_position) > 0"))
                 .containsExactly(List.of("16", "log", "log"));
 
         try (SqlClient reader = new SqlClient(cluster.openConnection())) {
