@@ -13,18 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param statementDigest returns the SHA-256 of the SQL statement and its parameters, which identifies a retry even if its plan
  *     differs. It is called during {@link WriteTransaction#add} or never, and is null for rows that do not come from SQL.
  * @param precedingDelete the session's last DELETE from the table in an earlier transaction, if no load with a key has succeeded since
+ * @param syntaxText returns the syntax tree and the parameters, by which releases 0.1.0 and 0.2.0 identified a statement
  */
 public record WriteOptions(
         String timeZone,
         @Nullable String idempotencyKey,
         @Nullable String userName,
         @Nullable Supplier<HashCode> statementDigest,
-        @Nullable PrecedingDelete precedingDelete) {
+        @Nullable PrecedingDelete precedingDelete,
+        @Nullable Supplier<String> syntaxText) {
     /** @param executionId differs between any two executions of the statement with {@code digest}, also in different sessions */
     public record PrecedingDelete(HashCode digest, long executionId) {}
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey, @Nullable String userName) {
-        this(timeZone, idempotencyKey, userName, null, null);
+        this(timeZone, idempotencyKey, userName, null, null, null);
     }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {

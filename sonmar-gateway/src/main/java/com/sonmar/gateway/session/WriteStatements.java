@@ -94,7 +94,8 @@ record WriteStatements(GatewaySession session) {
                 takeIdempotencyKey(),
                 session.getUser().name(),
                 Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
-                transaction.getRetryHistory().findDelete(command.table().id()));
+                transaction.getRetryHistory().findDelete(command.table().id()),
+                () -> statement.syntax() + " " + clientValues);
         return transaction.addWrite(tagFormatter, command, options);
     }
 

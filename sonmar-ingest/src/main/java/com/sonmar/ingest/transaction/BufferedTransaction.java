@@ -256,6 +256,7 @@ final class BufferedTransaction implements WriteTransaction {
                 throw e;
             }
             rows.skipRemainingInput();
+            history.recordUncertainKeys(stepCount, -1);
             OptionalLong recordedCount = legacy == null
                     ? history.findRecordedRowCount(stepCount, rows.getDigest(key))
                     : legacy.findRowCount(rows.findRequestDigest(), null);
@@ -283,29 +284,36 @@ final class BufferedTransaction implements WriteTransaction {
             // The first releases took more VALUES lists for constant, such as those that cast computed text to a time.
             return addConstantRows(command, options, key, cut);
         }
-        OptionalLong legacyCount = legacy == null ? OptionalLong.empty() : legacy.findRowCount(statementDigest, null);
+        OptionalLong legacyCount =
+                legacy == null ? OptionalLong.empty() : legacy.findStatementRowCount(statementDigest, command, options);
         OptionalLong recordedCount =
                 legacyCount.isPresent() ? legacyCount : history.findRecordedRowCount(stepCount, digest);
-        if (recordedCount.isPresent()) {
+        // After a repeated DELETE, the statement's keys tell whether its rows are still there.
+        if (recordedCount.isPresent() && (key == null || !history.hasRepeatedDelete(key))) {
             cut.getCut();
             return createWrite(recordedCount.getAsLong(), digest, legacyCount.isPresent());
         }
+        long rowCount = evaluateStatement(command, cut);
+        if (key != null && !command.listSourceTables().isEmpty()) {
+            history.recordUncertainKeys(stepCount, rowCount);
+        }
+        return createWrite(recordedCount.orElse(rowCount), digest, false);
+    }
+
+    private long evaluateStatement(WriteCommand command, CutEvaluator cut) {
         WriteCommand overlaid = StatementRows.replaceSourceScans(
                 StatementRows.bindNonce(command), scan -> buffer.overlayScan(scan, stepCount, cut));
         ConditionalWrite write = buffer.addKeyedStatement(stepCount, overlaid, cut, forbidsReplay);
         if (write == null) {
             PartBuilder builder = buffer.openRows(stepCount, command.table());
-            return createWrite(
-                    StatementRows.evaluateInsert((WriteCommand.Insert) overlaid, cut, buffer.getMemory(), builder::add),
-                    digest,
-                    false);
+            return StatementRows.evaluateInsert((WriteCommand.Insert) overlaid, cut, buffer.getMemory(), builder::add);
         }
         statementCuts.put(stepCount, cut);
         if (write.statement().readsOnlyOwnRows()) {
             // Its replay runs no plan at this cut.
             cut.close();
         }
-        return createWrite(write.getRowCount(), digest, false);
+        return write.getRowCount();
     }
 
     private StatementHistory.Write createWrite(long rowCount, WriteDigest digest, boolean isLegacyDuplicate) {

@@ -1,5 +1,7 @@
 package com.sonmar.ingest.transaction;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -9,6 +11,8 @@ import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,10 +123,28 @@ record LegacyWrite(LogClient log, IdempotencyKey key, String logKey, RequestRegi
         return OptionalLong.of(Arrays.stream(rowCounts).sum());
     }
 
+    /** Like {@link #findRowCount}, for a statement with a cut. Format versions 1 and 2 list no parts of one, but record its completion. */
+    OptionalLong findStatementRowCount(HashCode statementDigest, WriteCommand command, WriteOptions options) {
+        Attempt attempt = decodeAttempt();
+        if (attempt.layout() == null
+                && (hasDigest(digestContent(options, MessageCodec.encode(command)))
+                        || (options.syntaxText() instanceof Supplier<String> syntaxText
+                                && hasDigest(
+                                        digestContent(options, syntaxText.get().getBytes(UTF_8)))))) {
+            long rowCount = Futures.getResult(log.findRegistration("completed:" + key.getScopedKey()))
+                    .map(completion -> MessageCodec.decode(completion.context(), Long.class))
+                    .orElse(-1L);
+            if (rowCount >= 0) {
+                checkRowsNotRemoved(attempt);
+                return OptionalLong.of(rowCount);
+            }
+        }
+        return findRowCount(statementDigest, null);
+    }
+
     private void checkRowsNotRemoved(Attempt attempt) {
-        if (!attempt.followsTruncate()
-                && attempt.catalogVersion() instanceof Long version
-                && key.table().truncateVersion() > version) {
+        Long version = attempt.cut() instanceof Cut cut ? Long.valueOf(cut.catalogVersion()) : attempt.catalogVersion();
+        if (!attempt.followsTruncate() && version != null && key.table().truncateVersion() > version) {
             throw key.createRemovedRowsError("its table was truncated since, or is truncated by this transaction");
         }
         if (key.precedingDelete() != null
@@ -143,6 +166,14 @@ record LegacyWrite(LogClient log, IdempotencyKey key, String logKey, RequestRegi
     private static Optional<String> findText(LogClient log, String logKey) {
         return Futures.getResult(log.findRegistration(logKey))
                 .map(stored -> MessageCodec.decode(stored.context(), String.class));
+    }
+
+    private static HashCode digestContent(WriteOptions options, byte[] content) {
+        return Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(options.timeZone())
+                .putBytes(content)
+                .hash();
     }
 
     private static HashCode digestParts(List<Part> parts) {

@@ -2,7 +2,6 @@ package com.sonmar.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -21,8 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,8 @@ final class StatementHistory {
     private final List<IdempotencyKey> keys = new ArrayList<>();
     /** By the step index of a key that has committed, its outcome. */
     private final NavigableMap<Integer, RecordedOutcome> knownOutcomes = new TreeMap<>();
+    /** See {@link #recordUncertainKeys}. */
+    private final NavigableMap<Integer, Long> uncertainRowCounts = new TreeMap<>();
     /** The number of first {@code keys} that were looked up. */
     private int checkedKeyCount;
 
@@ -73,6 +73,11 @@ final class StatementHistory {
         keys.add(key);
     }
 
+    /** Records that a write's {@code rowCount} rows count as those of its first attempt only if that had as many. */
+    void recordUncertainKeys(int stepIndex, long rowCount) {
+        uncertainRowCounts.put(stepIndex, rowCount);
+    }
+
     void rollBackTo(int savepoint) {
         while (!writes.isEmpty() && writes.getLast().stepIndex() >= savepoint) {
             writes.removeLast();
@@ -83,6 +88,7 @@ final class StatementHistory {
         schemaStatements.tailMap(savepoint).clear();
         checkedKeyCount = Math.min(checkedKeyCount, keys.size());
         knownOutcomes.tailMap(savepoint).clear();
+        uncertainRowCounts.tailMap(savepoint).clear();
     }
 
     /** Returns whether one of the keys has committed. {@code concurrentWork} runs during the lookup, if one is necessary. */
@@ -115,6 +121,15 @@ final class StatementHistory {
     /** {@code outcomesByKey} may also have other transactions' keys. */
     void recordKnownOutcomes(Map<String, byte[]> outcomesByKey) {
         recordOutcomes(keys, outcomesByKey);
+    }
+
+    /** Returns whether {@code key} is known to have committed after another execution of the DELETE that precedes it now. */
+    boolean hasRepeatedDelete(IdempotencyKey key) {
+        return knownOutcomes.get(key.stepIndex()) instanceof RecordedOutcome outcome
+                && listDeletes(List.of(key)).stream()
+                        .anyMatch(delete -> outcome.deletes().stream()
+                                .anyMatch(first -> first.digest() == delete.digest()
+                                        && first.executionId() != delete.executionId()));
     }
 
     boolean isKnownRetry() {
@@ -182,9 +197,10 @@ final class StatementHistory {
      * statements if each of its own is a write with a committed key, since nothing that it asks for is then missing.
      *
      * @param reportedWriteCount the number of first writes whose row counts the client has received
-     * @param areRowsStored tells whether a DELETE has left all of the given number of rows
+     * @param areKeysStored tells whether a table has a row for each key that this attempt would write to it
      */
-    CommitOutcome getRecordedOutcome(Catalog freshCatalog, int reportedWriteCount, LongPredicate areRowsStored) {
+    CommitOutcome getRecordedOutcome(
+            Catalog freshCatalog, int reportedWriteCount, Predicate<TableDefinition> areKeysStored) {
         List<IdempotencyKey> knownKeys = keys.stream()
                 .filter(key -> knownOutcomes.containsKey(key.stepIndex()))
                 .toList();
@@ -200,13 +216,15 @@ final class StatementHistory {
         } else {
             throw knownKeys.getFirst().createReuseError();
         }
-        Supplier<Boolean> hasAllRows = Suppliers.memoize(() ->
-                areRowsStored.test(rowCounts.stream().mapToLong(Long::longValue).sum()));
+
         for (IdempotencyKey key : knownKeys) {
             if (!key.isUnique()) {
                 RecordedOutcome outcome = requireNonNull(knownOutcomes.get(key.stepIndex()));
                 checkNotTruncated(key, outcome, freshCatalog);
-                if (hasRepeatedDelete(key, outcome) && !hasAllRows.get()) {
+                if (hasRepeatedDelete(key)
+                        && (uncertainRowCounts.getOrDefault(key.stepIndex(), outcome.keyedRowCount())
+                                        != outcome.keyedRowCount()
+                                || !areKeysStored.test(key.table()))) {
                     throw key.createRemovedRowsError("this session has repeated the DELETE before it");
                 }
             }
@@ -267,13 +285,6 @@ final class StatementHistory {
     private boolean isKeyedDuplicate(Write write) {
         return knownOutcomes.get(write.stepIndex()) instanceof RecordedOutcome outcome
                 && outcome.keyedDigest().matches(write.digest());
-    }
-
-    private static boolean hasRepeatedDelete(IdempotencyKey key, RecordedOutcome outcome) {
-        return listDeletes(List.of(key)).stream()
-                .anyMatch(delete -> outcome.deletes().stream()
-                        .anyMatch(first ->
-                                first.digest() == delete.digest() && first.executionId() != delete.executionId()));
     }
 
     private static List<RecordedOutcome.Delete> listDeletes(List<IdempotencyKey> loadKeys) {

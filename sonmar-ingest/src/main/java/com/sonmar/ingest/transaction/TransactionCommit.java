@@ -128,18 +128,13 @@ record TransactionCommit(
                 .toList();
     }
 
-    /** The retry has the first attempt's rows only if it has evaluated all its writes. */
     private CommitOutcome getRecordedOutcome(PinnedCut freshCut, int reportedWriteCount) {
+        Map<Long, Boolean> resultsByTableId = new HashMap<>();
         return history.getRecordedOutcome(
                 freshCut.getCatalog(),
                 reportedWriteCount,
-                rowCount -> rowCount
-                                == buffer.getTables().stream()
-                                        .flatMap(rows -> rows.listParts().stream())
-                                        .mapToLong(Part::getRowCount)
-                                        .sum()
-                        && buffer.getTables().stream()
-                                .allMatch(rows -> rows.areKeysStored(context.services(), freshCut)));
+                table -> resultsByTableId.computeIfAbsent(
+                        table.id(), tableId -> buffer.areKeysStored(tableId, freshCut)));
     }
 
     private CommitOutcome runAtFreshCut(Function<PinnedCut, CommitOutcome> getOutcome) {

@@ -3,6 +3,7 @@ package com.sonmar.ingest.transaction;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.PartBuilder;
@@ -61,6 +62,11 @@ final class WriteBuffer {
 
     boolean hasWrites(long tableId) {
         return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.hasWrites();
+    }
+
+    /** See {@link BufferedRows#areKeysStored}. */
+    boolean areKeysStored(long tableId, PinnedCut cut) {
+        return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.areKeysStored(services, cut);
     }
 
     /** Returns the builder for rows that depend on no stored row of their keys. Consecutive statements share it. */

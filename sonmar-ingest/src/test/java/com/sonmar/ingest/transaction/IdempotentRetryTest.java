@@ -6,6 +6,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.FakeCluster;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteFixture;
@@ -18,7 +19,6 @@ import com.sonmar.metadata.CatalogEdit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -169,19 +169,40 @@ class IdempotentRetryTest extends WriteFixture {
 
     @Test
     void retryAfterARepeatedDeleteFailsIfARowIsMissing() {
-        LongFunction<WriteOptions> afterDelete = executionId -> new WriteOptions(
-                "UTC", "key-1", null, null, new WriteOptions.PrecedingDelete(digestText("delete"), executionId));
-        gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(1));
-        assertThat(gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(2))
+
+        gateway.execute(createLoad(COUNTERS, 2), createOptionsAfterDelete("key-1", 1));
+        assertThat(gateway.execute(createLoad(COUNTERS, 2), createOptionsAfterDelete("key-1", 2))
                         .isDuplicate())
                 .isTrue();
         gateway.execute(new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(ID, 1), ID)), NO_KEY);
-        assertThat(gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(1))
+        assertThat(gateway.execute(createLoad(COUNTERS, 2), createOptionsAfterDelete("key-1", 1))
                         .isDuplicate())
                 .isTrue();
         assertFails(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                () -> gateway.execute(createLoad(COUNTERS, 2), afterDelete.apply(2)));
+                () -> gateway.execute(createLoad(COUNTERS, 2), createOptionsAfterDelete("key-1", 2)));
+    }
+
+    @Test
+    void retryOfAStatementAfterARepeatedDeleteSucceedsOnlyIfItsKeysAreKnownToBeStored() {
+        WriteCommand upsert = createInsert(
+                COUNTERS, new ConflictAction.DoUpdate(null, List.of(ID, createSum(N, createConstant(1)))), 1, 1);
+        for (int executionId = 0; executionId < 2; executionId++) {
+            assertThat(executeWrite(gateway, upsert, createOptionsAfterDelete("upsert", executionId)))
+                    .isOne();
+        }
+        assertThat(readCounters()).isEqualTo(Map.of(1L, 1L));
+
+        WriteCommand copy =
+                new WriteCommand.Insert(COUNTERS, selectCounters(createEquality(ID, 1), createConstant(2), N), null);
+        gateway.execute(copy, createOptionsAfterDelete("copy", 0));
+        gateway.execute(DELETE_ALL, NO_KEY);
+        assertFails(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                () -> gateway.execute(upsert, createOptionsAfterDelete("upsert", 2)));
+        assertFails(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                () -> gateway.execute(copy, createOptionsAfterDelete("copy", 2)));
     }
 
     @Test
@@ -223,6 +244,11 @@ class IdempotentRetryTest extends WriteFixture {
             }
         }
         assertThat(cluster.getCatalog().findTable(9)).isEmpty();
+    }
+
+    private static WriteOptions createOptionsAfterDelete(String key, long executionId) {
+        return new WriteOptions(
+                "UTC", key, null, null, new WriteOptions.PrecedingDelete(digestText("delete"), executionId), null);
     }
 
     private static CommitOutcome replaceCounters(WriteService service) {

@@ -45,16 +45,10 @@ class StoredClusterTest {
                 assertThat(client.queryValue("SELECT /*+ cut('%s') */ random()".formatted(VERSION_2_TOKEN)))
                         .isEqualTo(VERSION_2_RANDOM_VALUE);
             }
+            retryStoredWrites(client);
             if (version >= 3) {
-                retryStoredWrites(client);
-            } else {
-                // These releases identified a statement by its syntax tree, so its retry is refused, and writes
-                // nothing.
-                client.execute("SET sonmar.idempotency_key = 'offloaded'");
-                client.assertFails("55006", StoredClusterWriter.INSERT_EVENTS.formatted(2001, 2500));
-                client.execute("SET sonmar.idempotency_key = 'logged'");
-                client.assertFails("55006", StoredClusterWriter.INSERT_EVENTS.formatted(2501, 3000));
-                client.execute("RESET sonmar.idempotency_key");
+                client.execute("SET sonmar.idempotency_key = 'updated'");
+                assertThat(client.execute(StoredClusterWriter.UPDATE_ORDERS)).isEqualTo(20);
             }
             assertContent(client, "870 870");
             assertThat(client.queryValue("SELECT obj_description('orders'::regclass)"))
@@ -134,7 +128,7 @@ class StoredClusterTest {
         }
     }
 
-    /** The first key is in a key block, and the others are in untrimmed entries. */
+    /** The first key is in a key block, and the second in untrimmed entries. */
     private static void retryStoredWrites(SqlClient client) throws SQLException {
         client.execute("SET sonmar.idempotency_key = 'offloaded'");
         assertThat(client.execute(StoredClusterWriter.INSERT_EVENTS.formatted(2001, 2500)))
@@ -142,8 +136,6 @@ class StoredClusterTest {
         client.execute("SET sonmar.idempotency_key = 'logged'");
         assertThat(client.execute(StoredClusterWriter.INSERT_EVENTS.formatted(2501, 3000)))
                 .isEqualTo(500);
-        client.execute("SET sonmar.idempotency_key = 'updated'");
-        assertThat(client.execute(StoredClusterWriter.UPDATE_ORDERS)).isEqualTo(20);
     }
 
     private static void assertContent(SqlClient client, String expectedWithoutNote) throws SQLException {
