@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,18 @@ class ConflictReplayTest extends WriteFixture {
                     .hasMessageContaining("ingest.conflict-timeout");
         }
         assertThat(reservations).map(Objects::nonNull).containsExactly(false, true);
+    }
+
+    @Test
+    void aReplayBeyondTheRequestLimitWritesNothing() {
+        gateway.execute(createLoad(COUNTERS, 50_000), NO_KEY);
+        try (WriteService limited = startGateway(Map.of("ingest.max-request-size", "8MiB"));
+                WriteTransaction transaction = limited.beginTransaction()) {
+            transaction.add(createIncrement(Expressions.TRUE), NO_KEY);
+            gateway.execute(createIncrement(Expressions.TRUE), NO_KEY);
+            assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> transaction.commit(0));
+        }
+        assertThat(Set.copyOf(readCounters().values())).containsExactly(1L);
     }
 
     @Test

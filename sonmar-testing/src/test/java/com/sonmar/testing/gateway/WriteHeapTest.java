@@ -102,16 +102,17 @@ class WriteHeapTest {
         assertTotals("contended", 11 * ROW_COUNT);
     }
 
+    /** The replayed rows fit only because they are held compressed. */
     @Test
-    void refusesACommitWhoseRowsHaveOutgrownTheHeap() throws SQLException {
+    void commitsRowsThatHaveOutgrownTheHeap() throws SQLException {
         createTable("grown", "''", 4);
         client.execute("BEGIN");
         client.execute("UPDATE grown SET n = n + 1");
         cluster.execute("UPDATE grown SET body = " + BODY);
 
-        client.assertFails("54000", "COMMIT");
+        client.execute("COMMIT");
 
-        assertTotals("grown", 0);
+        assertTotals("grown", ROW_COUNT);
     }
 
     @ParameterizedTest
