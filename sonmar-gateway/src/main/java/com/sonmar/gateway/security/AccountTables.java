@@ -25,12 +25,10 @@ public final class AccountTables {
     private AccountTables() {}
 
     public static void registerTables(SystemTables tables, CatalogStore catalogStore) {
-        tables.register(new SystemTable<>(
-                        "sonmar.users", context -> listUsers(context.getCut().getCatalog()))
+        tables.register(new SystemTable<>("sonmar.users", context -> listUsers(context.getCatalog()))
                 .addColumn("user_name", DataType.TEXT, Account::name)
                 .addColumn("superuser", DataType.BOOLEAN, Account::superuser));
-        tables.register(new SystemTable<>(
-                        "sonmar.grants", context -> listGrants(context.getCut().getCatalog(), catalogStore))
+        tables.register(new SystemTable<>("sonmar.grants", context -> listGrants(context.getCatalog(), catalogStore))
                 .addColumn("user_name", DataType.TEXT, GrantRow::userName)
                 .addColumn("table_name", DataType.TEXT, GrantRow::tableName)
                 .addColumn("privilege", DataType.TEXT, GrantRow::privilege)
