@@ -27,6 +27,10 @@ public final class CommitTracker {
 
     /** Returns a future that completes, on the loop, once the committed end is at least {@code endPosition}. */
     public CompletableFuture<Void> awaitCommit(long endPosition) {
+        return addWaiter(endPosition);
+    }
+
+    private CompletableFuture<Void> addWaiter(long endPosition) {
         if (endPosition <= committedEnd) {
             return CompletableFuture.completedFuture(null);
         }
@@ -37,7 +41,7 @@ public final class CommitTracker {
 
     /** Like {@link #awaitCommit(long)}, but the future also completes after {@code maxWait}. */
     public CompletableFuture<Void> awaitCommitOrTimeout(long endPosition, Duration maxWait) {
-        CompletableFuture<Void> waiter = awaitCommit(endPosition);
+        CompletableFuture<Void> waiter = addWaiter(endPosition);
         if (!waiter.isDone()) {
             EventLoop.Timer timer = loop.schedule(maxWait, () -> {
                 waitersByEnd.computeIfPresent(endPosition, (_, waiters) -> {
