@@ -20,6 +20,7 @@ Each file here records one design decision: the problem, the options with their 
 - [exactly-once-writes](exactly-once-writes.md): How a retry completed a write whose shards committed independently.
 - [idempotency-keys](idempotency-keys.md): When a key is registered, and what identifies its request.
 - [transaction-retries](transaction-retries.md): Retries of transactions in which only some writes had a key.
+- [one-commit-write-path](one-commit-write-path.md): How conflicts, idempotency keys and small writes use one commit request.
 - [transaction-semantics](transaction-semantics.md): What commits together, what a retry does, and how a reload treats concurrent writes.
 - [hot-keys](hot-keys.md): How an `UPDATE` makes progress on a key that others keep changing.
 - [write-admission](write-admission.md): How a gateway queues or refuses writes beyond its capacity.
