@@ -4,7 +4,7 @@
 
 Shards, tables and DDL committed separately, so a retry had to complete a half-written transaction. That needed a registration before the first part,
 the same split of rows in every attempt, the first attempt's cut, and rules for each statement without a key. 33 classes of `sonmar-ingest` existed only for it
-or for appends to single shards, and the manual's "Retries" had 46 lines of exceptions.
+or for appends to single shards, and the manual's "Retries" had about 50 lines of exceptions.
 
 With a commit shard, a transaction stages its parts and sends one request. What remained to decide was how a conflict, a key and a small write use that request.
 
