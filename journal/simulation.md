@@ -94,3 +94,11 @@ virtual cores. The build runs 320. Seeds beyond the first hundred keep finding s
 
 With these checks, seeds 11 and 12 found no violation in 23,193 operations and 67 faults.
 Kafka sources, table retention and restore have scripted tests, but no random faults.
+
+## With a commit shard
+
+Two removed rules stopped working when the log got its commit shard. Without `CommitTracker.awaitCommit`, the long polls of the commit records became busy
+loops and no seed ended; they now have their own method. A fenced follower that keeps accepting was not noticed in about 700 seeds, against 83 before, for a reason
+that was not examined. It now has a scenario that delays one message past the fence, and which loses an acknowledged entry in 10 of its 20 seeds without the rule.
+
+Two runs of a seed also diverged, because the agent replaced calls of `System.nanoTime` but not the method reference. It now replaces both.

@@ -43,7 +43,7 @@ class SafetyRuleTest {
                         "P1"),
                 new SafetyRule(
                         "a fenced follower neither stores nor confirms",
-                        LOG,
+                        toSimulation(_ -> new LateAcknowledgementTest().acknowledgesNoEntryThatArrivesAfterTheFence()),
                         "logserver.replication.Shard#isUnfencedFollower",
                         _ -> true,
                         "P1"),
