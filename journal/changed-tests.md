@@ -150,7 +150,7 @@ A model that wrote none of these changes read their removed and changed test lin
 
 ## Review of the atomic commit, Debezium and serving changes
 
-A model that wrote none of these changes read the changed and removed lines of the fault, restore, retry, Kafka and serving tests, from `032aa99f` to `af82c537`.
+A model that wrote none of these changes read the changed and removed lines of the fault, restore, retry, Kafka and serving tests, from `032aa99f` to `bbea3d8a`.
 It ran no test. It ran the doubtful SQL cases on local clusters of both releases. Of the deleted tests of `sonmar-ingest`, and of `DebeziumFidelityTest`, it compared only the names.
 
 These deleted cases still applied, and failed. `ae92e2bd` fixes each and has a test of it, which a second run on a cluster confirmed.
@@ -168,7 +168,9 @@ These are less strict:
 | --- | --- |
 | `RetryCutTest`, deleted | Its watermark cases have counterparts only within one transaction. At `35edf771`, a retry with a `CALL` between the copy and the watermark advanced it past an uncopied row, where `032aa99f` refused. |
 | `DestructiveRetryTest`, `OpenSqlBugTest` | The expected failures of a rebuild in a separate message and of a skipped statement's count in a block are deleted. The first still empties its table, as does a separate `DELETE` in another session, now with a warning; [no fix exists](transaction-retries.md). |
-| `StoredClusterTest` | A retried statement of releases 0.1.0 and 0.2.0 had to report its count, and must now fail with `55006`. The changelog says so. |
+| `SafetyRuleTest`, the fenced follower | A script now catches the rule's removal, and `LateAcknowledgementTest` asserts more. But the random log simulation [missed it in about 700 seeds](simulation.md#with-a-commit-shard), against 83 before, so its new workload may miss similar faults. |
+| `WriteHeapTest` | Its enlarged rows now fit, and must commit. Only `ConflictReplayTest` reaches the refusal, through a low request limit instead of a small heap. |
+| `MonitoringTest` | One shard must have a position instead of all 16, since barriers take none. A wrong 0 for the others would pass. |
 | `SchemaCommitTest.alternatesWritesAndTheChangesOfTheirColumns` | Its concurrent `UPDATE` became an `INSERT` of another key. The original now fails with `40001`. |
 | `ConcurrentMessageTest`, `RenameCommitTest`, `DestructiveCommitTest`, `AtomicMessageTest` | A keyed reload or a rotation beside a writer, a write or import beside a rename or a dropped column, and 1.2 MB of DDL succeeded, and must now fail whole. None loses a row. |
 | `FullDiskTest`, `KeyedWriter` | After the keys expire, 90% of an empty disk's count must fit instead of 1,000. Retries on a full disk have no parts, so a whole retry is not tested there. |
@@ -178,5 +180,6 @@ These are less strict:
 | `QueryAdmissionTest` | A shape's fifth concurrent query must wait instead of its first, since each shape has its own limit. |
 
 The rest is as strict or stricter. The simulations keep their seed counts, fault periods and timeouts, and gain checks; the random log simulation always has a staging timeout of 1 s.
-`LogScenarioTest` and `PartialFaultTest` also run against the commit shard, and `bench chaos` only gains streams and checks. The other deleted tests cover the completion of partial writes,
+`StoredClusterTest` briefly accepted a refusal of old keys, which `8762bb5a` undid. `SnapshotEquivalenceTest` may run more steps, for the same nine snapshots.
+`WorkerAssignmentTest` keeps its bounds, with reports of warm workers in place of timers. `LogScenarioTest` and `PartialFaultTest` also run against the commit shard, and `bench chaos` only gains streams and checks. The other deleted tests cover the completion of partial writes,
 write locks and timers, which are gone. The other deleted expected failures of lost rows have passing counterparts.
