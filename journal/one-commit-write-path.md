@@ -53,3 +53,19 @@ whose other members are staged again. Conditional writes are not grouped, except
 
 An upload of up to 2 MiB uses the gateway's cached catalog, and keeps its body for a second decoding after DDL. A larger one takes a cut round first, which is small beside its decoding.
 Staging a large upload while it is read was not built.
+
+## Speed
+
+These runs of `bench ingest --heap 8GiB --duration 8s` alternated between the versions, on 32 cores at a load average of 110 to 170. One setting varies by a factor of 3
+there, so they show no more than that nothing collapsed. Every closing count was right.
+
+| Options | 032aa99f, rows/s | One commit, rows/s |
+| --- | --- | --- |
+| `--mode append` | 726,000 | 718,000 |
+| `--mode upsert` | 1,101,000 | 1,906,000 |
+| `--request-rows 10 --clients 64` | 4,639 | 6,480 |
+| `--format batch --request-rows 1 --clients 64` | 673 | 1,338 |
+| `--mode update --keys 200000 --clients 64` | 1,379; 711; 2,114 | 424; 771; 1,564 |
+
+Single-row `UPDATE`s are probably slower. The log nodes took 1.5 to 2.4 ms of CPU time for each, and 0.8 to 1.2 ms before: such a statement stages a part and commits it,
+where it made one append. Putting small parts into the commit record would remove that step, and was not tried.
