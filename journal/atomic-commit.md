@@ -68,3 +68,36 @@ The same path starts a new cluster and a restored one. A client that sees the or
 
 **Old disks need a new check.** A shard must not open below what the archive covers, but staging indexes and record indexes are not positions. A seal that
 relies on restarted nodes now reads the commit shard's last record, and a data shard waits for the index to tell which parts it must have.
+
+## Throughput
+
+All writes now pass one event loop, so the goal was room for 100,000 commits a second with every check.
+[Ingest performance](../docs/performance-ingest.md#the-commit-shard) describes `CommitBenchmark`, and has the result at that rate.
+
+The table shows what each change gains by itself: each row removes one from the final code. The offered rate was 500,000 a second, for 6 s after 8 s of warmup,
+in three interleaved runs on an idle virtual AMD EPYC with 32 cores. The loop's time is the commit leader's CPU for each commit.
+
+| Variant | Thousands of commits a second | Loop, µs | Cut round p50, ms |
+| --- | --- | --- | --- |
+| Final | 171, 230, 245 | 5.3, 3.8, 3.5 | 40, 12, 10 |
+| One call for each commit | 138, 156, 153 | 6.1, 5.4, 5.6 | 10, 10, 10 |
+| One record for each commit | 118, 130, 124 | 7.2, 6.6, 6.8 | 10, 10, 10 |
+| Conditions scan the window, with no hash table | No run ended within 60 s | | |
+| 16 bits of each key in memory, as in 0.3.0 | 160, 178, 170 | 5.7, 5.0, 5.3 | 8, 8, 9 |
+| Probes of the recent keys read each record | 209, 202, 237 | 4.0, 4.4, 3.8 | 11, 12, 12 |
+| 16 key blocks in flight instead of 64 | 250, 258, 269 | 3.5, 3.3, 3.1 | 9, 8, 9 |
+| Cut rounds queue behind commits | 212, 206, 240 | 4.0, 4.1, 3.6 | 112, 109, 89 |
+| Final, and the parts are really staged | 138, 120, 135 | 5.7, 6.5, 5.8 | 10, 11, 11 |
+
+The hash table of conditions is essential. Batching records gains about 1.8 times, batching calls 1.5 times, and the longer fingerprints 1.3 times even
+with only 3M keys; their gain grows with the number of runs. Letting cut rounds overtake commits shortens them about nine times under overload.
+The final code's first run was an outlier whose cause is unknown, so gains below about 1.3 times are not established.
+
+Two guesses were wrong. Both came from profiles on an overloaded machine, where the loop was waiting for a core rather than working. Hash bits in the slots of the recent keys gain
+nothing measurable. More key blocks in flight gain nothing either; fewer may only look faster because they postpone that work.
+
+The conflict window is indexed lazily, because upserts write far more hashes than conditions read. A write only stores its array. The first version then indexed everything
+since a condition's cut at once, which can pause the loop for as long as a million insertions take. A condition now indexes about 1,024 hashes, and scans the rest.
+
+Not measured: an hour of keys at this rate, which would need 2.3 GB of heap; more than three log nodes following the records; separate machines;
+the time of a start with hours of untrimmed records; and how much the parts of a 1 GiB commit delay others in the shared write-ahead log.
