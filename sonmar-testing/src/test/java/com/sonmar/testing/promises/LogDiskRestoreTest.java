@@ -140,6 +140,7 @@ class LogDiskRestoreTest {
                 .putSetting("log.shards", "5")
                 .putSetting("tiering.expiry-interval", "1h")
                 .putSetting("tiering.offload-interval", "1h"))) {
+            waitUntilBalanced(cluster, 5);
             cluster.execute(
                     "CREATE TABLE orders (id bigint PRIMARY KEY, amount bigint)",
                     "INSERT INTO orders SELECT id, 1 FROM generate_series(1, 1000) AS id",
@@ -168,6 +169,21 @@ class LogDiskRestoreTest {
             assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("1000", "1000"));
             cluster.execute("UPDATE orders SET amount = 3", "CALL sonmar.tier('orders')", "CALL sonmar.backup()");
             assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("1000", "3000"));
+        }
+    }
+
+    /** The nodes that start first take all shards, until each of the {@code nodeCount} nodes leads one. */
+    private static void waitUntilBalanced(TestCluster cluster, int nodeCount) throws SQLException {
+        try (ClusterProbe probe = new ClusterProbe(cluster)) {
+            await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+                List<ShardRecord> records = probe.listShardRecords();
+                assertThat(records.subList(0, nodeCount))
+                        .map(record -> record.epoch().getLeader().name())
+                        .doesNotHaveDuplicates();
+                assertThat(records)
+                        .allMatch(record -> record.claimant() == null
+                                && record.formerReplicas().isEmpty());
+            });
         }
     }
 
