@@ -50,8 +50,13 @@ final class RetryHistory {
         return deletesByTableId.get(tableId);
     }
 
-    /** Call it before a commit. It refuses to change rows that a duplicate has not copied or written again. */
+    /** Call it before a commit. It refuses to read or change rows that a duplicate has not copied or written again. */
     void checkCommit(Tables tables, boolean hasKey) {
+        for (long tableId : tables.sourceIds()) {
+            if (!hasKey && duplicateKeysBySourceId.get(tableId) instanceof String key) {
+                throw createRetryError(key, "a later transaction of this message reads its source again");
+            }
+        }
         for (long tableId : tables.changedIds()) {
             String key = duplicateKeysBySourceId.get(tableId);
             if (key == null && !hasKey) {

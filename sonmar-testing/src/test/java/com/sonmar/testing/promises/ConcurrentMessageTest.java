@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
@@ -84,6 +85,18 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         second.execute(LIVE_INSERT + "; INSERT INTO " + otherTable + " VALUES (2, 20)");
         first.execute("COMMIT");
         assertRows("(TABLE target UNION ALL TABLE " + otherTable + ") united", expectedRows);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the copy has read the rows before the TRUNCATE, and is kept",
+            withExceptions = AssertionError.class)
+    void reloadKeepsNoCopyOfATruncatedRow() throws SQLException {
+        second.execute("DROP TABLE target; CREATE TABLE target AS SELECT 9 AS id, 90 AS n");
+        first.execute("BEGIN; TRUNCATE target; INSERT INTO target VALUES (1, 10)");
+        second.execute("INSERT INTO target SELECT id + 10, n FROM target");
+        first.execute("COMMIT");
+        assertRows("(SELECT * FROM target WHERE id <> 11) loaded", "1:10");
     }
 
     @Test

@@ -178,6 +178,17 @@ class TransactionRetryTest extends TwoSessionFixture {
         first.assertFails("55000", pipeline.replace("$key", key));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CALL sonmar.tier('target');", "COMMIT;"})
+    void retryAdvancesNoWatermarkPastAnUncopiedRow(String separator) throws SQLException {
+        second.execute("TRUNCATE report");
+        String message = COPY + separator + "INSERT INTO report SELECT 9, max(id) FROM source";
+        runScript(client, message);
+        second.execute("INSERT INTO source VALUES (7, 70)");
+        assertRefused("55000", message);
+        assertThat(second.queryValue("SELECT max(n) FROM report")).isNotNull().isNotEqualTo("7");
+    }
+
     @Test
     void retryOfAMessageWhoseTransactionsAllHaveKeysIsADuplicate() throws SQLException {
         String message = LOAD + "COMMIT;" + SET_SECOND_KEY + "DELETE FROM source WHERE id = 1; COMMIT;" + COPY;
