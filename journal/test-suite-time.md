@@ -55,3 +55,6 @@ and 26 and 48 s with only a log option added, so differences below 15% are noise
 
 If the suite still exceeds 12 minutes, CPU time is the limit. The largest cluster classes are `AggregateHeapTest` (650 core-seconds), `RowShapeTest` (510), `GatewayHeapTest`
 and `LogReplyHeapTest` (350 each).
+
+The first run with the commit shard exceeded it. Beside one other cluster and a second simulation, the cluster stage alone took about 15 minutes, and so did
+`LogSimulationTest`, whose seeds now also run a commit shard.
