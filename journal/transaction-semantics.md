@@ -33,7 +33,17 @@ and its log entry looks like any upsert. So keyed tables, and tables that are dr
 
 The first version gave each table its own boundary. A tester, which is a model, showed that `TRUNCATE a, k` then kept a concurrent transaction's row in `a` and removed it from `k`. The missing rule was that a
 transaction has one position among the concurrent writes. It now has at most one boundary, and uses it only if a table that it reloads has changed; the other tables that it reads or empties must then be unchanged since the boundary.
-One difference from PostgreSQL remains: a concurrent `INSERT INTO a SELECT ... FROM a` read the rows that are about to be truncated, and its rows are kept like any others.
+
+That rule still had two gaps. A concurrent `INSERT INTO a SELECT ... FROM a` had read the rows that were about to be truncated, and was kept like any append. And a reload that also upserted a keyed table
+overwrote the key of a transaction whose other rows it kept. Such a keyed table must now be unchanged too. For the copy, the reload must know what a committed transaction has read:
+
+| Option | Result |
+| --- | --- |
+| A flag in the log entry | A format change, and the reload reads all entries since its boundary. Not built. |
+| A register for each table | Durable, but concurrent copies conflict on its version, and backups keep it. Not built. |
+| Chosen: the copy also writes keys that no table has, one for each table that it has read | The commit shard's conflict window checks them like any other. Such a commit is sent alone, not in a group. After a failover of that shard, a reload that needs its boundary fails with `40001`. |
+
+In the other order, the `TRUNCATE` commits between the copy's read and its commit. The copy then fails, by a check of the catalog.
 
 A table that the transaction has read and then removes must be unchanged since the read. The commit shard forgets old writes, so the gateway first checks the log up to a fresh cut, and sends a condition since that cut.
 

@@ -6,6 +6,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.LogRegister;
+import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.union.Cut;
@@ -72,7 +73,10 @@ public interface WriteTransaction extends AutoCloseable {
     void addRegister(LogRegister register);
 
     /** Makes the commit call {@code check} with each catalog whose content version it is sent with. An exception fails it. */
-    void setCatalogCheck(Consumer<Catalog> check);
+    void addCatalogCheck(Consumer<Catalog> check);
+
+    /** Makes the commit fail other transactions' conditions on {@code keys}, as if it had written them. */
+    void addWrittenKeys(TableKeys keys);
 
     /**
      * Makes the commit apply catalog edits. {@code createEdits} derives at least one from the latest catalog, or throws; it may be

@@ -104,7 +104,7 @@ public final class ProgressRegister {
                     .filter(write -> !write.batches().isEmpty())
                     .forEach(write -> transaction.add(write, WRITE_OPTIONS));
             transaction.addRegister(new LogRegister(task.getName(), version + 1, MessageCodec.encode(progress)));
-            transaction.setCatalogCheck(task::checkUnchanged);
+            transaction.addCatalogCheck(task::checkUnchanged);
             transaction.commit(0);
         }
         version++;

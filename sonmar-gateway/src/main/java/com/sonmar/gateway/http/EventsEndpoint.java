@@ -109,7 +109,7 @@ record EventsEndpoint(SessionServices services) {
         try (WriteTransaction transaction = services.writeService().beginTransaction()) {
             transaction.add(
                     new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), body), upload.options());
-            transaction.setCatalogCheck(catalogCheck);
+            transaction.addCatalogCheck(catalogCheck);
             return transaction.commit(0);
         }
     }

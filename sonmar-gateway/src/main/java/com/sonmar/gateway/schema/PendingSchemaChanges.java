@@ -13,6 +13,7 @@ import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.metadata.Catalog;
@@ -43,6 +44,7 @@ public final class PendingSchemaChanges {
     private final SystemTables systemTables;
     private final User user;
     private final RemovalGuard removalGuard;
+    private final CopyGuard copyGuard = new CopyGuard();
     private final List<Step> steps = new ArrayList<>();
 
     /** By ID, the committed definition of each table when the transaction first read it or wrote to it. */
@@ -50,6 +52,8 @@ public final class PendingSchemaChanges {
 
     /** The tables that the transaction has read or written, also its new ones. */
     private final Set<Long> usedTableIds = new HashSet<>();
+
+    private final Set<Long> writtenTableIds = new HashSet<>();
 
     /** The boundary, while the commit runs. */
     private RemovalGuard.@Nullable PinnedBoundary pinnedBoundary;
@@ -180,8 +184,23 @@ public final class PendingSchemaChanges {
         }
     }
 
-    /** Records that a statement that was planned at {@code cut} reads or writes a table. */
-    public void recordUse(long tableId, PinnedCut cut) {
+    /** Records that the client or a later load may copy values that {@code table} has at {@code cut}. */
+    public void recordCopySource(TableDefinition table, PinnedCut cut) {
+        if (table.truncateVersion() != CatalogDraft.UNCOMMITTED_VERSION) {
+            copyGuard.recordSource(table.id(), cut.getCatalog());
+        }
+    }
+
+    /** Records a write that was planned at {@code cut}, after its sources. */
+    public void recordWrite(WriteCommand command, PinnedCut cut) {
+        recordUse(command.table().id(), cut);
+        writtenTableIds.add(command.table().id());
+        if (command.loadsRows()) {
+            copyGuard.recordTarget(command.table());
+        }
+    }
+
+    private void recordUse(long tableId, PinnedCut cut) {
         usedTableIds.add(tableId);
         cut.getCatalog().findTable(tableId).ifPresent(entry -> usedTablesById.putIfAbsent(tableId, entry.definition()));
     }
@@ -206,12 +225,13 @@ public final class PendingSchemaChanges {
 
     /** Makes the commit of {@code writes} apply all steps, and check its conditions. */
     public void attachToCommit(WriteTransaction writes) {
+        copyGuard.attachToCommit(writes);
         if (!steps.isEmpty()) {
             findBoundary().ifPresent(this::pinBoundary);
             writes.setSchemaChange(this::createEdits);
             writes.setConditions(this::createConditions);
         } else if (removalGuard.hasRequiredTables()) {
-            writes.setCatalogCheck(removalGuard::checkCatalog);
+            writes.addCatalogCheck(removalGuard::checkCatalog);
             writes.setConditions(this::createConditions);
         }
     }
@@ -275,6 +295,8 @@ public final class PendingSchemaChanges {
         rollBackTo(0);
         usedTablesById.clear();
         usedTableIds.clear();
+        writtenTableIds.clear();
+        copyGuard.clear();
         if (pinnedBoundary != null) {
             pinnedBoundary.pin().close();
             pinnedBoundary = null;
@@ -297,7 +319,9 @@ public final class PendingSchemaChanges {
                     .map(TableDefinition::id)
                     .collect(Collectors.toSet());
             return removalGuard.createConditions(
-                    fresh, new RemovalGuard.Removals(next, emptiedTables, replacedIds), pinnedBoundary);
+                    fresh,
+                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, writtenTableIds),
+                    pinnedBoundary);
         }
     }
 

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A table that the transaction has read, and whose rows, read columns or names it removes, is unchanged since that read.
  *   <li>A table whose rows it replaces is unchanged since its first DDL on that table, or else has the {@link TruncateBoundary}.
- *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads or empties are
- *       unchanged since the boundary.
+ *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads or empties and
+ *       the keyed ones that it writes are unchanged since the boundary, and no such write has read a table that it changes.
  * </ul>
  */
 final class RemovalGuard {
@@ -55,8 +55,9 @@ final class RemovalGuard {
      * @param next the catalog after it
      * @param emptiedTables those that it truncates or drops, each at the first statement that changed it
      * @param replacedIds those of them that get other rows under their names, or whose removal a read has followed
+     * @param writtenIds the tables to which the transaction writes
      */
-    record Removals(Catalog next, List<TableRead> emptiedTables, Set<Long> replacedIds) {}
+    record Removals(Catalog next, List<TableRead> emptiedTables, Set<Long> replacedIds, Set<Long> writtenIds) {}
 
     /** A boundary whose log entries {@code pin} retains. */
     record PinnedBoundary(TruncateBoundary boundary, PinnedCut pin) {}
@@ -91,13 +92,23 @@ final class RemovalGuard {
     List<CommitCondition> createConditions(PinnedCut fresh, Removals removals, @Nullable PinnedBoundary pinned) {
         List<TableRead> guarded = new ArrayList<>(removals.emptiedTables());
         guarded.removeIf(table -> !removals.replacedIds().contains(table.getTableId()));
+        List<CommitCondition> conditions = new ArrayList<>();
         usedBoundary = pinned != null && needsBoundary(pinned.boundary(), fresh, removals) ? pinned.boundary() : null;
         if (pinned != null && usedBoundary != null) {
             TruncateBoundary boundary = usedBoundary;
             guarded.removeIf(table -> boundary.hasTable(table.getTableId()));
             Set<Long> emptiedIds = new HashSet<>();
             removals.emptiedTables().forEach(table -> emptiedIds.add(table.getTableId()));
-            for (long tableId : Sets.union(emptiedIds, readsByTableId.keySet())) {
+            Set<Long> keyedIds = Sets.filter(
+                    removals.writtenIds(),
+                    id -> fresh.getCatalog()
+                            .findTable(id)
+                            .filter(entry -> entry.definition().isKeyed())
+                            .isPresent());
+            for (TableRead table : boundary.tables()) {
+                conditions.add(requireNoCopy(table, Sets.union(emptiedIds, removals.writtenIds()), fresh));
+            }
+            for (long tableId : Sets.union(Sets.union(emptiedIds, keyedIds), readsByTableId.keySet())) {
                 if (!boundary.hasTable(tableId)) {
                     guarded.add(TableRead.findTable(pinned.pin(), tableId)
                             .orElseThrow(
@@ -114,10 +125,20 @@ final class RemovalGuard {
         checkedTables = guarded.stream()
                 .map(earlier -> findUnchanged(earlier, fresh).orElseThrow(() -> createConflictError(earlier)))
                 .toList();
-        return checkedTables.stream()
-                .map(table -> new CommitCondition(
-                        TableKeys.ofAllRows(table.getTableId()), table.cut().positions()))
-                .toList();
+        checkedTables.forEach(table -> conditions.add(new CommitCondition(
+                TableKeys.ofAllRows(table.getTableId()), table.cut().positions())));
+        return conditions;
+    }
+
+    /** Returns the condition that no load of {@code table} since its cut has read one of {@code changedIds}, or throws if one has. */
+    private CommitCondition requireNoCopy(TableRead table, Set<Long> changedIds, PinnedCut fresh) {
+        CommitCondition condition = new CommitCondition(
+                CopyGuard.createCopyKeys(table.getTableId(), changedIds),
+                table.cut().positions());
+        if (detector.hasConflict(condition, fresh)) {
+            throw createConflictError(table);
+        }
+        return condition;
     }
 
     /** Returns the boundary that the last conditions rely on, if any. */

@@ -6,9 +6,14 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.log.CommitCondition;
+import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.TableEntry;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +53,15 @@ public record TableChangeDetector(CutResolver cuts, LogClient log, Archive archi
                         && !archive.loadLedger(earlier)
                                 .sources()
                                 .equals(archive.loadLedger(later).sources()));
+    }
+
+    /** Returns whether the commit shard refuses {@code condition}, which it then always will. */
+    boolean hasConflict(CommitCondition condition, PinnedCut fresh) {
+        CommitRequest probe = CommitRequest.createBuilder(fresh.getCatalog().getContentVersion())
+                .addCondition(condition)
+                .buildRequest();
+        return Futures.getResult(log.commit(probe)) instanceof CommitResult.Refused refused
+                && refused.reason() == RefusalReason.CONFLICT;
     }
 
     private static boolean isTruncated(TableEntry earlier, TableEntry later) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,7 +196,9 @@ final class Transaction {
                     // The client has chosen to omit the writes since its token, but not those that follow the query.
                     cuts.releaseCutBeforeWrite();
                 }
-                schemaChanges.recordRead(scan, cut == null ? cuts.getSharedQueryCut() : cut);
+                PinnedCut readCut = cut == null ? cuts.getSharedQueryCut() : cut;
+                schemaChanges.recordRead(scan, readCut);
+                schemaChanges.recordCopySource(scan.table(), readCut);
             }
         }
     }
@@ -230,10 +233,12 @@ final class Transaction {
             }
         }
         List<PlanNode.Scan> scans = command.listUsedColumns();
-        schemaChanges.recordUse(tableId, cuts.getSharedCut());
-        for (PlanNode.Scan scan : scans) {
-            schemaChanges.recordRead(scan, isRepeatableRead ? cuts.getTransactionCutForWrite() : cuts.getSharedCut());
+        Supplier<PinnedCut> readCut = isRepeatableRead ? cuts::getTransactionCutForWrite : cuts::getSharedCut;
+        if (command instanceof WriteCommand.Insert insert) {
+            insert.listSourceTables().forEach(table -> schemaChanges.recordCopySource(table, readCut.get()));
         }
+        schemaChanges.recordWrite(command, cuts.getSharedCut());
+        scans.forEach(scan -> schemaChanges.recordRead(scan, readCut.get()));
         long rowCount = buffer.add(command, options, isRepeatableRead ? cuts::getTransactionCutForWrite : null);
         lastWriteCut = null;
         if (!isRepeatableRead) {

@@ -8,6 +8,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -112,12 +113,21 @@ public final class CutEvaluator implements AutoCloseable {
         PlanNode readable = transactionCut == null && pendingTables.equals(PendingTables.NONE)
                 ? plan
                 : StatementRows.replaceScans(plan, this::adaptScan);
+        checkNotReplaced(readable);
         try (BatchStream batches =
                 services.queries().run(readable, getPinnedCut(), new QueryOptions(userName, timeZone, false))) {
             for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
                 consumer.accept(batch);
             }
         }
+    }
+
+    /** The cut may be newer than the plan. */
+    private void checkNotReplaced(PlanNode plan) {
+        Catalog catalog = getPinnedCut().getCatalog();
+        Plans.listScannedTables(plan).stream()
+                .filter(scanned -> catalog.hasRelation(scanned.name()))
+                .forEach(scanned -> DefinitionCheck.getCurrentDefinition(catalog, scanned));
     }
 
     static Batch evaluateExpressions(List<Expression> expressions, Batch input, EvaluationContext evaluationContext) {

@@ -25,6 +25,7 @@ import com.sonmar.ingest.mutation.StatementCombiner;
 import com.sonmar.ingest.mutation.StatementRows;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.LogRegister;
+import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.union.Cut;
@@ -171,8 +172,13 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
-    public void setCatalogCheck(Consumer<Catalog> check) {
-        terms.catalogCheck = check;
+    public void addCatalogCheck(Consumer<Catalog> check) {
+        terms.catalogChecks.add(check);
+    }
+
+    @Override
+    public void addWrittenKeys(TableKeys keys) {
+        terms.writtenKeys.add(keys);
     }
 
     @Override

@@ -171,6 +171,7 @@ final class CommitRunner {
         List<CommitCondition> conditions = createKeyConditions();
         if (!terms.hasEffect()
                 && terms.conditionSource == null
+                && terms.writtenKeys.isEmpty()
                 && conditions.isEmpty()
                 && GroupCommitter.acceptsParts(parts)) {
             return context.groupCommitter().commitParts(contentVersion, parts, createOutcomes.apply(contentVersion));
@@ -211,6 +212,7 @@ final class CommitRunner {
                 .addParts(stagedEntries)
                 .setReservation(reservation);
         CommitRequests.addWrittenKeys(request, parts);
+        terms.writtenKeys.forEach(request::addWrittenKeys);
         conditions.forEach(request::addCondition);
         terms.registers.forEach(request::addRegister);
         createOutcomes.apply(committedVersion).forEach(request::addOutcome);

@@ -3,6 +3,7 @@ package com.sonmar.ingest.transaction;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.LogRegister;
+import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** What a commit has besides its rows and idempotency keys. {@link WriteTransaction} describes each. */
 final class CommitTerms {
     final List<LogRegister> registers = new ArrayList<>();
+    final List<TableKeys> writtenKeys = new ArrayList<>();
+    final List<Consumer<Catalog>> catalogChecks = new ArrayList<>();
 
     @Nullable
     Supplier<List<CommitCondition>> conditionSource;
@@ -22,11 +25,8 @@ final class CommitTerms {
     @Nullable
     Function<Catalog, List<CatalogEdit>> editSource;
 
-    @Nullable
-    Consumer<Catalog> catalogCheck;
-
     boolean isEmpty() {
-        return !hasEffect() && conditionSource == null && catalogCheck == null;
+        return !hasEffect() && conditionSource == null && writtenKeys.isEmpty() && catalogChecks.isEmpty();
     }
 
     /** Returns whether the commit has an effect even without rows. */
@@ -39,8 +39,6 @@ final class CommitTerms {
     }
 
     void checkCatalog(Catalog catalog) {
-        if (catalogCheck != null) {
-            catalogCheck.accept(catalog);
-        }
+        catalogChecks.forEach(check -> check.accept(catalog));
     }
 }

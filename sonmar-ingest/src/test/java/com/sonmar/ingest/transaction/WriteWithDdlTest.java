@@ -59,6 +59,13 @@ class WriteWithDdlTest extends WriteFixture {
     }
 
     @Test
+    void aSourceThatIsReplacedAfterThePlanFailsTheCopy() {
+        WriteCommand copy = new WriteCommand.Insert(EVENTS, new PlanNode.Scan(COUNTERS, List.of(0, 1)), null);
+        cluster.setTables(EVENTS, COUNTERS.withIdentity(9, "counters"));
+        assertFails(SqlState.SERIALIZATION_FAILURE, () -> gateway.execute(copy, NO_KEY));
+    }
+
+    @Test
     void aConcurrentTruncateFailsAnUpdate() {
         gateway.execute(createLoad(COUNTERS, 2), NO_KEY);
         runBeforeNextCommit(() -> cluster.setTables(COUNTERS.withTruncateVersion(cluster.getNextVersion())));
@@ -132,7 +139,7 @@ class WriteWithDdlTest extends WriteFixture {
             InputRows rows = new InputRows(Batch.of(LongVector.of(sequence), LongVector.of(0)), null);
             transaction.add(new WriteCommand.Rows(EVENTS, List.of(rows)), NO_KEY);
             transaction.addRegister(new LogRegister("stream", sequence, new byte[0]));
-            transaction.setCatalogCheck(catalog -> {
+            transaction.addCatalogCheck(catalog -> {
                 if (catalog.getVersion() > maxCatalogVersion) {
                     throw SqlState.UNDEFINED_OBJECT.toException("the stream was dropped");
                 }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
@@ -87,16 +86,55 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("(TABLE target UNION ALL TABLE " + otherTable + ") united", expectedRows);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO target SELECT id + 10, n FROM target",
+                "INSERT INTO target SELECT id + 10, n FROM first_copy",
+                "BEGIN; TABLE target; INSERT INTO target VALUES (19, 90); COMMIT"
+            })
+    void reloadFailsBesideACopyOfATruncatedRow(String copy) throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target, first_copy;" + LOAD);
+        second.execute(copy);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "9:90 19:90");
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "the copy has read the rows before the TRUNCATE, and is kept",
-            withExceptions = AssertionError.class)
-    void reloadKeepsNoCopyOfATruncatedRow() throws SQLException {
-        second.execute("DROP TABLE target; CREATE TABLE target AS SELECT 9 AS id, 90 AS n");
-        first.execute("BEGIN; TRUNCATE target; INSERT INTO target VALUES (1, 10)");
-        second.execute("INSERT INTO target SELECT id + 10, n FROM target");
+    void reloadKeepsACopyOfAnUnchangedTable() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target; INSERT INTO target SELECT 1, 10 FROM first_copy");
+        second.execute("INSERT INTO target SELECT id + 10, n FROM first_copy");
         first.execute("COMMIT");
-        assertRows("(SELECT * FROM target WHERE id <> 11) loaded", "1:10");
+        assertRows("target", "1:10 19:90");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"target", "source"})
+    void copyOfTruncatedRowsFailsAfterTheTruncate(String table) throws SQLException {
+        createAppendOnlyTables();
+        second.execute("INSERT INTO source TABLE target");
+        first.execute("BEGIN; INSERT INTO %1$s SELECT id + 10, n FROM %1$s".formatted(table));
+        second.execute("TRUNCATE " + table);
+        first.assertFails("40001", "COMMIT");
+        assertRows(table, "");
+    }
+
+    /** The concurrent transaction would follow the reload in {@code target}, and precede it in {@code source}. */
+    @Test
+    void reloadOverwritesNoKeyOfATransactionThatItKeeps() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + "INSERT INTO source VALUES (2, 10)");
+        second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
+        assertRows("source", "2:20");
+    }
+
+    private void createAppendOnlyTables() throws SQLException {
+        second.execute(
+                "DROP TABLE target; CREATE TABLE target AS SELECT 9 AS id, 90 AS n; CREATE TABLE first_copy AS TABLE target");
     }
 
     @Test

@@ -1,0 +1,91 @@
+package com.sonmar.gateway.schema;
+
+import com.google.common.primitives.Longs;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.log.TableKeys;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Keeps a transaction's loads from restoring rows that another session truncates. A load that depends on rows from before a TRUNCATE
+ * precedes it, so it must not stay in a table that the TRUNCATE empties:
+ *
+ * <ul>
+ *   <li>If the TRUNCATE commits first, the load fails.
+ *   <li>If the load commits first, it writes {@linkplain #createCopyKeys copy keys}, so a commit that would keep its rows by a {@link
+ *       TruncateBoundary} fails.
+ * </ul>
+ */
+final class CopyGuard {
+    /** Moves a table's copy keys to an ID that no table has. */
+    private static final long COPY_ID_FLAG = 1L << 62;
+
+    /** The catalog at the first read of each table whose values a load may contain. */
+    private final Map<Long, Catalog> catalogsBySourceId = new HashMap<>();
+
+    private final Map<Long, TableDefinition> targetsById = new HashMap<>();
+
+    /** Returns the keys that a transaction writes if it reads one of {@code sourceIds} and loads the table with {@code targetId}. */
+    static TableKeys createCopyKeys(long targetId, Collection<Long> sourceIds) {
+        return new TableKeys(targetId | COPY_ID_FLAG, Longs.toArray(sourceIds));
+    }
+
+    void recordSource(long tableId, Catalog catalog) {
+        catalogsBySourceId.putIfAbsent(tableId, catalog);
+    }
+
+    void recordTarget(TableDefinition table) {
+        if (!catalogsBySourceId.isEmpty()) {
+            targetsById.put(table.id(), table);
+        }
+    }
+
+    void attachToCommit(WriteTransaction writes) {
+        if (targetsById.isEmpty()) {
+            return;
+        }
+        writes.addCatalogCheck(this::checkCatalog);
+        Set<Long> sourceIds = catalogsBySourceId.keySet();
+        targetsById.values().stream()
+                .filter(table -> !table.isKeyed())
+                .forEach(table -> writes.addWrittenKeys(createCopyKeys(table.id(), sourceIds)));
+    }
+
+    void clear() {
+        catalogsBySourceId.clear();
+        targetsById.clear();
+    }
+
+    private void checkCatalog(Catalog latest) {
+        catalogsBySourceId.forEach((sourceId, earlier) -> {
+            if (!isTruncated(sourceId, earlier, latest)) {
+                return;
+            }
+            for (TableDefinition target : targetsById.values()) {
+                if (isTruncated(target.id(), earlier, latest)) {
+                    throw SqlState.SERIALIZATION_FAILURE.toException(
+                            "another session has truncated table \"%s\" and the rows that this transaction read before it wrote to that table",
+                            target.name());
+                }
+            }
+        });
+    }
+
+    private static boolean isTruncated(long tableId, Catalog earlier, Catalog later) {
+        Optional<Long> laterVersion = findTruncateVersion(later, tableId);
+        return findTruncateVersion(earlier, tableId)
+                .filter(version -> version < laterVersion.orElse(version))
+                .isPresent();
+    }
+
+    private static Optional<Long> findTruncateVersion(Catalog catalog, long tableId) {
+        return catalog.findTable(tableId).map(TableEntry::definition).map(TableDefinition::truncateVersion);
+    }
+}
