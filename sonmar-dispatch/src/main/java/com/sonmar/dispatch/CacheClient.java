@@ -1,7 +1,5 @@
 package com.sonmar.dispatch;
 
-import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -9,16 +7,18 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.metadata.Member;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Sends a gateway's refreshes to the owners of their views. A view has an owner in each serving group; the first one
  * answers unless it is slow, lacks the rows, or its group has lost a worker. Thread-safe.
  */
 public final class CacheClient {
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+    /** The misses with which every group would answer. */
+    private static final Set<CacheOutcome> SCAN_OUTCOMES =
+            Set.of(CacheOutcome.FIRST_EXECUTION, CacheOutcome.TOO_MANY_ROWS);
 
     private final WorkerClient workers;
     private final WorkerDirectory directory;
@@ -47,7 +47,7 @@ public final class CacheClient {
                     }
                 }
                 worker = owners.getFirst();
-                return workers.startCacheCall(worker, request, attempt).awaitResult(budget);
+                return callWithHedge(worker, owners.get(1 % owners.size()), request, attempt, budget);
             } catch (SonmarException e) {
                 attempt = workers.prepareRetry(worker, attempt, e);
             }
@@ -56,33 +56,30 @@ public final class CacheClient {
 
     /** A group whose workers all reply to other calls is only busy, and a hedge would add to the load. */
     private boolean hasSilentMember(Member worker) {
-        return !directory
-                .getAssignment()
-                .findGroup(worker)
-                .isComplete(member -> directory.hasRepliedWithin(member, HEDGE_DELAY.dividedBy(2)));
+        return !directory.getAssignment().findGroup(worker).isComplete(member -> !directory.isSilent(member));
     }
 
     private CacheResult callWithHedge(
             Member worker, Member standby, CacheRequest.Refresh request, Attempt attempt, MemoryBudget budget) {
         WorkerClient.CacheCall call = workers.startCacheCall(worker, request, attempt);
-        if (request.seed() == null && !call.awaitReply(HEDGE_DELAY) && hasSilentMember(worker)) {
-            WorkerClient.CacheCall hedge = workers.startCacheCall(
-                    standby, request.withEffort(CacheRequest.Effort.EXISTING_VIEW), Attempt.FIRST);
-            CompletableFuture<CacheResult> first = new CompletableFuture<>();
-            try (TaskGroup calls = new TaskGroup(2)) {
-                calls.submit(() -> first.completeAsync(() -> call.awaitResult(budget), Runnable::run));
-                calls.submit(() -> CompletableFuture.supplyAsync(() -> hedge.awaitResult(budget), Runnable::run)
-                        .thenAccept(result -> {
-                            if (result.hasOutput()) {
-                                first.complete(result);
-                            }
-                        }));
-                return Futures.getResult(first);
-            } finally {
-                call.cancel();
-                hedge.cancel();
-            }
+        return Hedging.runCall(
+                call.getFirstReply(),
+                () -> call.awaitResult(budget),
+                () -> request.seed() == null && !standby.equals(worker) && hasSilentMember(worker),
+                () -> callStandby(worker, standby, request, budget));
+    }
+
+    /** A first execution costs more than a refresh, so the standby computes one only if the pause of {@code worker} continues. */
+    private Optional<CacheResult> callStandby(
+            Member worker, Member standby, CacheRequest.Refresh request, MemoryBudget budget) {
+        CacheResult result = workers.startCacheCall(
+                        standby, request.withEffort(CacheRequest.Effort.EXISTING_VIEW), Attempt.FIRST)
+                .awaitResult(budget);
+        if (result.getOutcome() == CacheOutcome.COLD && hasSilentMember(worker)) {
+            result = workers.startCacheCall(standby, request, Attempt.FIRST).awaitResult(budget);
         }
-        return call.awaitResult(budget);
+        return result.hasOutput() || SCAN_OUTCOMES.contains(result.getOutcome())
+                ? Optional.of(result)
+                : Optional.empty();
     }
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -170,6 +171,23 @@ public final class WorkerAssignment {
             }
         }
         return assignment;
+    }
+
+    /** Like {@link #assignSplits}, but returns nothing if a split would go to an unavailable worker, or one without its shard's tails. */
+    Optional<Map<Member, List<Split>>> assignToWarmWorkers(
+            List<Split> splits, List<Member> scanners, Predicate<Member> isAvailable) {
+        return Optional.of(assignSplits(splits, scanners, isAvailable))
+                .filter(parts -> parts.entrySet().stream()
+                        .allMatch(part -> isAvailable.test(part.getKey())
+                                && part.getValue().stream().allMatch(split -> holdsTails(part.getKey(), split))));
+    }
+
+    private boolean holdsTails(Member worker, Split split) {
+        LogRange range = switch (split) {
+            case Split.Tail tail -> tail.range();
+            case Split.File file -> file.supersedingRange();
+        };
+        return range == null || findGroup(worker).holdsShard(worker, range.shard());
     }
 
     /** Small files of neighboring days share a scanner, because each scanner's partial result costs the gateway a merge. */

@@ -46,10 +46,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +82,9 @@ public final class WorkerClient {
                         Ticker.systemTicker()::read));
     }
 
-    private boolean probeWorker(Member worker) {
+    private CompletableFuture<Boolean> probeWorker(Member worker) {
         return startCall(worker, WorkerProtocol.RENEW, createScanId(), Attempt.FIRST)
-                .handle((_, failure) -> failure == null)
-                .join();
+                .handle((_, failure) -> failure == null);
     }
 
     /** The number of attempts that failed, and when the first of them did. */
@@ -107,16 +105,46 @@ public final class WorkerClient {
             MemoryBudget budget) {
         TilingCheck tiling = new TilingCheck(splits);
         List<ScanOutput> outputs = runParts(
-                splits,
-                this::assignSplits,
-                (worker, part, _, attempt) -> startScan(
-                        worker,
-                        new ScanRequest(createScanId(), table, fragment, part, purpose, null),
-                        attempt,
-                        budget));
+                        splits,
+                        this::assignSplits,
+                        (worker, part, _, attempt) -> scanWithHedge(
+                                worker,
+                                part,
+                                subset -> new ScanRequest(createScanId(), table, fragment, subset, purpose, null),
+                                attempt,
+                                budget))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
         outputs.forEach(output -> tiling.addReceipts(output.receipts()));
         tiling.checkComplete();
         return concatenateOutputs(outputs);
+    }
+
+    /** Only the first page is hedged. A scan that needs more takes longer than a pause, and would be costly to repeat. */
+    private List<ScanOutput> scanWithHedge(
+            Member worker,
+            List<Split> splits,
+            Function<List<Split>, ScanRequest> requestFactory,
+            Attempt attempt,
+            MemoryBudget budget) {
+        ScanRequest request = requestFactory.apply(splits);
+        CompletableFuture<ScanPage> firstPage = startCall(worker, WorkerProtocol.START, request, attempt);
+        return Hedging.runCall(
+                firstPage,
+                () -> List.of(readPages(new OutputLocation(worker, request.scanId()), firstPage, attempt, budget)),
+                () -> !firstPage.isDone() && directory.isSilent(worker),
+                () -> directory
+                        .getAssignment()
+                        .assignToWarmWorkers(
+                                splits,
+                                directory.getScanners(),
+                                other -> !other.equals(worker) && directory.isAvailable(other))
+                        .map(parts -> TaskGroup.mapConcurrently(
+                                List.copyOf(parts.entrySet()),
+                                MAX_CONCURRENT_REQUESTS,
+                                part -> startScan(
+                                        part.getKey(), requestFactory.apply(part.getValue()), Attempt.FIRST, budget))));
     }
 
     /** Groups units by the worker that runs them. */
@@ -229,16 +257,8 @@ public final class WorkerClient {
                     attempt);
         }
 
-        /** Returns false if neither a reply nor an error has arrived within {@code timeout}. */
-        boolean awaitReply(Duration timeout) {
-            CountDownLatch replied = new CountDownLatch(1);
-            firstPage.whenComplete((_, _) -> replied.countDown());
-            try {
-                return replied.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
-            } catch (InterruptedException e) {
-                cancel();
-                throw Futures.toCancellation(e);
-            }
+        Future<?> getFirstReply() {
+            return firstPage;
         }
 
         CacheResult awaitResult(MemoryBudget budget) {
@@ -250,10 +270,6 @@ public final class WorkerClient {
             }
             return new CacheResult(
                     requireNonNull(output.cached()), output.rows().takeRows().readAll());
-        }
-
-        void cancel() {
-            releaseOutput(location);
         }
     }
 

@@ -11,7 +11,8 @@ import com.sonmar.metadata.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The workers as one node sees them: the membership, less those that recently failed to reply. */
@@ -25,14 +26,28 @@ final class WorkerDirectory {
     private final Settings settings;
     private final Duration timeout;
     private final WorkerStatuses statuses;
+    private final WorkerPings pings;
     private volatile @Nullable WorkerAssignment assignment;
     private final SuspectedWorkers suspects;
     private final Cache<Member, Long> recentRepliers =
             Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
-    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe, WorkerStatuses statuses) {
+    /** {@code probe} completes with whether the worker has replied. */
+    WorkerDirectory(
+            Membership membership,
+            Settings settings,
+            Function<Member, CompletableFuture<Boolean>> probe,
+            WorkerStatuses statuses) {
         this.statuses = statuses;
-        suspects = new SuspectedWorkers(PROBE_INTERVAL, probe);
+        suspects = new SuspectedWorkers(
+                PROBE_INTERVAL, worker -> probe.apply(worker).join());
+        pings = new WorkerPings(
+                worker -> probe.apply(worker).thenAccept(hasReplied -> {
+                    if (hasReplied) {
+                        recordReply(worker);
+                    }
+                }),
+                System::nanoTime);
         this.membership = membership;
         this.settings = settings;
         timeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
@@ -71,9 +86,15 @@ final class WorkerDirectory {
         return !suspects.containsWorker(worker);
     }
 
-    /** Returns false long before a call to a paused worker times out. A busy one replies to other calls, and keeps its work. */
+    /** Returns whether {@code worker} answers no call at all. Call it repeatedly: the first call only sends a ping. */
+    boolean isSilent(Member worker) {
+        return !hasRepliedWithin(worker, WorkerPings.TIMEOUT) && pings.isOverdue(worker);
+    }
+
+    /** Returns false long before a call to a paused or starved worker times out. A busy one replies promptly to polls, and keeps its work. */
     private boolean isResponsive(Member worker) {
-        return !statuses.isOverdue(worker, PAUSE_TIMEOUT) || hasRepliedWithin(worker, PAUSE_TIMEOUT);
+        return !statuses.isSlow(worker)
+                && (!statuses.isOverdue(worker, PAUSE_TIMEOUT) || hasRepliedWithin(worker, PAUSE_TIMEOUT));
     }
 
     void recordFailure(Member worker) {

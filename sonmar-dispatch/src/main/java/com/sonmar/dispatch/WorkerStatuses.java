@@ -1,12 +1,15 @@
 package com.sonmar.dispatch;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -25,10 +28,21 @@ final class WorkerStatuses {
 
     private static final Duration MAX_WAIT = Duration.ofMillis(200);
 
+    /** A poll is answered on an I/O thread, so a later reply means that the process was not running. */
+    private static final Duration LATE_REPLY_DELAY = Duration.ofMillis(20);
+
+    /** Of the last {@link Byte#SIZE} polls. A few garbage collections do not reach it. */
+    private static final int MIN_LATE_REPLY_COUNT = 5;
+
     private final Function<Member, CompletableFuture<WorkerStatus>> poller;
     private final LongSupplier nanoClock;
     private final Map<Member, CompletableFuture<?>> pollsByWorker = new HashMap<>();
     private final Map<Member, Long> unansweredSinceNanos = new ConcurrentHashMap<>();
+
+    /** One bit for each recent poll, set if its reply was late. */
+    private final Map<Member, Integer> lateRepliesByWorker = new HashMap<>();
+
+    private volatile Set<Member> slowWorkers = Set.of();
     private volatile Map<Member, Report> reports = Map.of();
     private volatile long lastPollNanos;
     private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
@@ -60,6 +74,27 @@ final class WorkerStatuses {
                 && nanoClock.getAsLong() - sinceNanos > timeout.toNanos();
     }
 
+    /**
+     * Returns whether most replies of {@code worker} have been late while none of another worker was, so that neither this node nor
+     * the whole cluster is the cause. That lasts until {@code worker} has no recent late reply, or the others have as many.
+     */
+    boolean isSlow(Member worker) {
+        return slowWorkers.contains(worker);
+    }
+
+    private synchronized void recordLatency(Member worker, long latencyNanos) {
+        int lateBit = latencyNanos > LATE_REPLY_DELAY.toNanos() ? 1 : 0;
+        lateRepliesByWorker.merge(worker, lateBit, (bits, _) -> Byte.toUnsignedInt((byte) (bits << 1 | lateBit)));
+        Map<Member, Integer> lateCounts = Maps.transformValues(lateRepliesByWorker, Integer::bitCount);
+        int minCount = Collections.min(lateCounts.values());
+        slowWorkers = Set.copyOf(Maps.filterEntries(
+                        lateCounts,
+                        entry -> isSlow(entry.getKey())
+                                ? entry.getValue() > minCount
+                                : entry.getValue() >= MIN_LATE_REPLY_COUNT && minCount == 0)
+                .keySet());
+    }
+
     private synchronized void pollWorkers(List<Member> members) {
         long ageNanos = nanoClock.getAsLong() - lastPollNanos;
         if (ageNanos < POLL_INTERVAL.toNanos()) {
@@ -69,6 +104,7 @@ final class WorkerStatuses {
         List<Member> workers =
                 Stream.concat(members.stream(), reports.keySet().stream()).toList();
         unansweredSinceNanos.keySet().retainAll(workers);
+        lateRepliesByWorker.keySet().retainAll(workers);
         workers.forEach(
                 worker -> pollsByWorker.computeIfAbsent(worker, _ -> startPoll(worker, members.contains(worker))));
         if (ageNanos >= MAX_AGE.toNanos()) {
@@ -80,10 +116,12 @@ final class WorkerStatuses {
     }
 
     private CompletableFuture<?> startPoll(Member worker, boolean isMember) {
-        unansweredSinceNanos.putIfAbsent(worker, nanoClock.getAsLong());
+        long startNanos = nanoClock.getAsLong();
+        unansweredSinceNanos.putIfAbsent(worker, startNanos);
         return poller.apply(worker).whenComplete((status, failure) -> {
             if (failure == null) {
                 unansweredSinceNanos.remove(worker);
+                recordLatency(worker, nanoClock.getAsLong() - startNanos);
                 recordStatus(worker, status.incarnation() == worker.incarnation() ? status : null);
             } else if (!isMember) {
                 recordStatus(worker, null);

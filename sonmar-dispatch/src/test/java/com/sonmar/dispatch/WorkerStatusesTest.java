@@ -2,13 +2,16 @@ package com.sonmar.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class WorkerStatusesTest {
@@ -47,6 +50,37 @@ class WorkerStatusesTest {
         assertThat(statuses.isOverdue(WORKER, TIMEOUT)).isTrue();
         reply.complete(WARM);
         assertThat(statuses.isOverdue(WORKER, TIMEOUT)).isFalse();
+    }
+
+    @Test
+    void workerIsSlowOnlyWhileItAloneRepliesLate() {
+        Member other = new Member("other", Role.WORKER, 1, "b", ADDRESS, ADDRESS);
+        Map<Member, CompletableFuture<WorkerStatus>> polls = new HashMap<>();
+        WorkerStatuses tracked = new WorkerStatuses(
+                worker -> polls.compute(worker, (_, _) -> new CompletableFuture<>()), () -> nowNanos);
+        BiConsumer<Integer, List<Member>> pollRepeatedly = (count, lateWorkers) -> {
+            for (int index = 0; index < count; index++) {
+                nowNanos += Duration.ofMillis(250).toNanos();
+                tracked.getReports(List.of(WORKER, other));
+                Maps.filterKeys(polls, worker -> !lateWorkers.contains(worker))
+                        .values()
+                        .forEach(poll -> poll.complete(WARM));
+                nowNanos += Duration.ofMillis(50).toNanos();
+                polls.values().forEach(poll -> poll.complete(WARM));
+            }
+        };
+        pollRepeatedly.accept(8, List.of(WORKER, other));
+        assertThat(tracked.isSlow(WORKER)).isFalse();
+        pollRepeatedly.accept(8, List.of());
+        pollRepeatedly.accept(4, List.of(WORKER));
+        assertThat(tracked.isSlow(WORKER)).isFalse();
+        pollRepeatedly.accept(1, List.of(WORKER));
+        assertThat(tracked.isSlow(WORKER)).isTrue();
+        assertThat(tracked.isSlow(other)).isFalse();
+        pollRepeatedly.accept(7, List.of());
+        assertThat(tracked.isSlow(WORKER)).isTrue();
+        pollRepeatedly.accept(1, List.of());
+        assertThat(tracked.isSlow(WORKER)).isFalse();
     }
 
     private Map<Member, WorkerStatuses.Report> pollWorkers(List<Member> members) {

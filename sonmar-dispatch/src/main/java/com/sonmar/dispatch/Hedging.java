@@ -1,0 +1,65 @@
+package com.sonmar.dispatch;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Repeats a late call on another worker, and takes the first result. */
+final class Hedging {
+    /** A call that replies within this delay costs no thread. */
+    private static final Duration DELAY = Duration.ofMillis(100);
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
+
+    private Hedging() {}
+
+    /**
+     * Returns the result of {@code primary} or of {@code hedge}, and interrupts the other. A failure of {@code hedge} is ignored.
+     *
+     * @param firstReply of the request whose result {@code primary} reads
+     * @param needsHedge tested repeatedly while the call is late
+     * @param hedge runs at most once, and returns nothing if the other worker cannot answer
+     */
+    static <R> R runCall(
+            Future<?> firstReply, Supplier<R> primary, BooleanSupplier needsHedge, Supplier<Optional<R>> hedge) {
+        if (!isLate(firstReply)) {
+            return primary.get();
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        try (TaskGroup calls = new TaskGroup(2)) {
+            calls.submit(() -> result.completeAsync(primary, Runnable::run));
+            calls.submit(() -> CompletableFuture.runAsync(
+                    () -> {
+                        while (!needsHedge.getAsBoolean()) {
+                            Futures.sleep(CHECK_INTERVAL);
+                        }
+                        hedge.get().ifPresent(result::complete);
+                    },
+                    Runnable::run));
+            return Futures.getResult(result);
+        }
+    }
+
+    /** The reader of {@code reply} handles its failure and an interrupt, and cancels the request. */
+    private static boolean isLate(Future<?> reply) {
+        try {
+            reply.get(DELAY.toNanos(), TimeUnit.NANOSECONDS);
+            return false;
+        } catch (TimeoutException _) {
+            return true;
+        } catch (ExecutionException _) {
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+}
