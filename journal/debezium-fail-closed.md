@@ -47,13 +47,23 @@ is idempotent, and too early is harmless: a late read writes its row again.
 - Stopping when Connect or the database does not answer the repeated check. A source would depend on two more services, for a setting that rarely changes.
 - Applying `TRUNCATE` as an empty generation. A replayed one, and its order across partitions, need rules of their own.
 
-## What remains
+## A snapshot of an emptied table
 
-A repeated snapshot of a table that was emptied has no event. The check refuses the modes that repeat snapshots by themselves, and the source stops if its own snapshot was unfinished. After a reset of
-the connector's offsets, or a crash during another table's snapshot, the topic is identical to that of a restart.
+It has no event. After a reset of the connector's offsets, or a crash during another table's snapshot, the topic is identical to that of a restart, so only the database can show the loss.
 
-Two fixes look possible, and neither was built. Debezium can report each table's scan to a notification topic, but every user would need that topic, and its records have no LSN to order them by. A probe of the
-database for one of the copy's keys needs the `SELECT` privilege, and cannot tell a lost delete from one that is on its way while the database is idle.
+Every row from before the gap is stale, and those rows have the lowest `_offset`s of their buckets. So `LostDeleteMonitor` looks up one key for each bucket. An absent key proves a loss once the slot has confirmed
+an LSN from after the lookup, the topic's ends from after that are consumed, and the same version of the row is still there. The slot must be active: a new slot is at the current LSN while its snapshot is still to come.
+Finding the keys scans the copy. That happens at a task's start, at a new run of the connector, and when a known key is absent, and takes at most a twentieth of the time.
+
+| Option | Why not |
+| --- | --- |
+| Debezium's notification topic | Every user would need it, and its records have no LSN to order them by. |
+| Only test whether the source table is empty | It misses a table that got a row before the next check. |
+| Compare row counts | It scans the source table, and each row that changes meanwhile hides a stale one. |
+| Compare `xmin` with the last event's `txId` | A subtransaction or a rewrite gives an old row a higher `xmin`. |
+| Stop after a timeout | It stops a source whose connector is only behind. |
+
+While no captured table changes, the connector confirms nothing, and a lost delete looks like one on its way. The source then shows an `error` that says so, and decides at the next change.
 
 ## Checked with real processes
 

@@ -42,6 +42,7 @@ final class RecordCopier implements AutoCloseable {
     private final CompactionGuard guard;
     private final ProgressRegister register;
     private final DebeziumStage debezium;
+    private final LostDeleteMonitor lostDeletes;
     private final ExecutorService commitThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kafka-commit").daemon().factory());
 
@@ -56,7 +57,13 @@ final class RecordCopier implements AutoCloseable {
     private long timeUpdateNanos = System.nanoTime();
 
     /** {@code register} must have read the progress. */
-    RecordCopier(TaskId task, TaskServices services, TaskReaders readers, ProgressRegister register) {
+    RecordCopier(
+            TaskId task,
+            TaskServices services,
+            TaskReaders readers,
+            ProgressRegister register,
+            LostDeleteMonitor lostDeletes) {
+        this.lostDeletes = lostDeletes;
         this.task = task;
         this.services = services;
         this.readers = readers;
@@ -113,8 +120,12 @@ final class RecordCopier implements AutoCloseable {
         }
     }
 
-    /** Throws if {@code monitor} has found a problem, and stores what it has seen of the source table. */
+    /** Throws if a monitor has found a problem, and stores what {@code monitor} has seen of the source table. */
     void checkUpstream(UpstreamMonitor monitor) {
+        lostDeletes.pollCheck(
+                register.findProgress().orElseThrow(),
+                () -> readers.inspector()
+                        .readOffsets(readers.inspector().describeTopic().partitionCount(), OffsetSpec.latest()));
         TableIdentity identity = monitor.pollCheck(() -> resolveLayout().table(), progress.sourceTable());
         if (!Objects.equals(identity, progress.sourceTable())) {
             waitForCommit();
@@ -188,6 +199,9 @@ final class RecordCopier implements AutoCloseable {
         guard.checkRange(progress.offsets(), Maps.transformValues(positions, OffsetAndMetadata::offset), records);
         guard.advanceTime(records, reader.getEnds().findReadMillis(positions));
         TaskProgress.Builder next = progress.toBuilder().putPositions(positions);
+        if (lostDeletes.getError() instanceof String error) {
+            return next.setError(error);
+        }
         return reader.getEnds().hasFailed()
                 ? next.setError("a partition of the task has no leader that this gateway can reach")
                 : next.setLag(reader.getLag());

@@ -39,6 +39,7 @@ final class SourceTask implements Runnable {
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final ProgressRegister register;
     private final UpstreamMonitor monitor;
+    private final LostDeleteMonitor lostDeletes;
     private @Nullable String stopReason;
     private DebeziumStage.@Nullable AmbiguousSnapshotException ambiguousSnapshot;
 
@@ -49,6 +50,7 @@ final class SourceTask implements Runnable {
         register = new ProgressRegister(id, services);
         options = new SourceOptions(id.source().options());
         monitor = new UpstreamMonitor(new UpstreamCheck(options, services.secrets()));
+        lostDeletes = new LostDeleteMonitor(id, services, options);
     }
 
     /** For a paused source, returns once its progress is in the log. */
@@ -118,7 +120,7 @@ final class SourceTask implements Runnable {
         if (ambiguousSnapshot != null) {
             throw ambiguousSnapshot;
         }
-        try (RecordCopier copier = new RecordCopier(id, services, readers, register)) {
+        try (RecordCopier copier = new RecordCopier(id, services, readers, register, lostDeletes)) {
             while (stopSignal.getCount() > 0) {
                 copier.checkUpstream(monitor);
                 copier.copyBatch();

@@ -2,6 +2,7 @@ package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.testsupport.PostgresOracle;
 import com.sun.net.httpserver.HttpServer;
@@ -10,11 +11,20 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
 
 /** A Debezium source checks its connector, here a mock of Kafka Connect's REST API, and its table in a real PostgreSQL. */
 class DebeziumCheckTest extends KafkaFixture {
@@ -112,6 +122,87 @@ class DebeziumCheckTest extends KafkaFixture {
         String read = "{\"op\": \"r\", \"after\": {\"id\": %d}, \"source\": {\"snapshot\": \"last\", \"lsn\": %1$d}}";
         broker.sendValues("repeated", 0, read.formatted(1), read.formatted(2));
         waitUntilTrue("SELECT min(id) = 2 FROM repeated");
+    }
+
+    /** Key 1 is deleted while the connector is down. Its repeated snapshot has no event, and {@code laterKeyCount} keys are created after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRepeatedSnapshotOfAnEmptiedTableIsDetected(int laterKeyCount) throws Exception {
+        String name = "emptied_" + laterKeyCount;
+        createSourceWithDeletedRow(name);
+        if (laterKeyCount > 0) {
+            executeUpstream("INSERT INTO " + name + " VALUES (2)");
+            broker.sendValues(name, 0, "{\"op\": \"c\", \"after\": {\"id\": 2}, \"source\": {\"lsn\": 20}}");
+        }
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = false)");
+        confirmLsnsUntil(() -> assertThat(readStatus(name)).isEqualTo("t needs reload"), Duration.ZERO);
+        assertThat(queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'"))
+                .contains("without an event");
+    }
+
+    @Test
+    void aSourceWhoseDeleteIsDelayedContinues() throws Exception {
+        createSourceWithDeletedRow("delayed");
+        cluster.execute("ALTER KAFKA SOURCE delayed SET (paused = false)");
+        ThrowingRunnable assertStreaming =
+                () -> assertThat(readStatus("delayed")).isEqualTo("t streaming");
+        await().during(Duration.ofSeconds(15)).atMost(Duration.ofMinutes(1)).untilAsserted(assertStreaming);
+        broker.sendValues("delayed", 0, "{\"op\": \"d\", \"before\": {\"id\": 1}, \"source\": {\"lsn\": 20}}");
+        confirmLsnsUntil(assertStreaming, Duration.ofSeconds(15));
+        waitUntilTrue("SELECT count(*) = 0 FROM delayed");
+    }
+
+    @Test
+    void theUserOfTheCheckNeedsToReadAllKeys() throws Exception {
+        createTables("private", "id bigint PRIMARY KEY, total bigint");
+        executeUpstream("CREATE USER reader");
+        String options =
+                ", format = 'debezium', " + formatCheckOptions("private").replace("user=postgres", "user=reader");
+        assertThatThrownBy(() -> createSource("private", options)).hasMessageContaining("grant SELECT");
+        executeUpstream("GRANT SELECT (id) ON private TO reader; ALTER TABLE private ENABLE ROW LEVEL SECURITY");
+        assertThatThrownBy(() -> createSource("private", options)).hasMessageContaining("row-level security");
+        executeUpstream("ALTER TABLE private DISABLE ROW LEVEL SECURITY");
+        createSource("private", options);
+    }
+
+    /** Leaves a paused source whose copy has key 1, and whose source table is empty. */
+    private static void createSourceWithDeletedRow(String name) throws Exception {
+        createTables(name, "id bigint PRIMARY KEY, total bigint");
+        executeUpstream("INSERT INTO " + name + " VALUES (1)");
+        createSource(name, ", format = 'debezium', " + formatCheckOptions(name));
+        broker.sendValues(
+                name, 0, "{\"op\": \"r\", \"after\": {\"id\": 1}, \"source\": {\"snapshot\": \"last\", \"lsn\": 10}}");
+        waitForRecords(name, 1);
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = true)");
+        executeUpstream("DELETE FROM " + name);
+    }
+
+    /** Acts as a connector that streams from its slot and confirms each LSN, until {@code assertion} has held for {@code duration}. */
+    private static void confirmLsnsUntil(ThrowingRunnable assertion, Duration duration) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(postgres.getJdbcUrl()
+                        + "&replication=database&preferQueryMode=simple&assumeMinServerVersion=10");
+                Connection queries = postgres.connect()) {
+            executeUpstream("SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')"
+                    + " WHERE NOT EXISTS (SELECT FROM pg_replication_slots)");
+            try (PGReplicationStream stream = connection
+                    .unwrap(PGConnection.class)
+                    .getReplicationAPI()
+                    .replicationStream()
+                    .logical()
+                    .withSlotName("debezium")
+                    .withSlotOption("proto_version", 1)
+                    .withSlotOption("publication_names", "dbz_publication")
+                    .start()) {
+                await().during(duration).atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+                    try (ResultSet lsn = queries.createStatement().executeQuery("SELECT pg_current_wal_insert_lsn()")) {
+                        lsn.next();
+                        stream.setFlushedLSN(LogSequenceNumber.valueOf(lsn.getString(1)));
+                    }
+                    stream.forceUpdateStatus();
+                    assertion.run();
+                });
+            }
+        }
     }
 
     private static void createTables(String name, String upstreamColumns) throws Exception {

@@ -14,17 +14,46 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.format.TextFormat;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** Tells a table's rows from before a snapshot by their {@code _offset}, which each write of a key increases. */
 public record GenerationScanner(CutResolver cuts, QueryRunner queries, long tableId) {
     private static final QueryOptions OPTIONS = new QueryOptions(null, "UTC", false);
+
+    /** One version of a row. {@code keyTexts} are the values of its primary key in PostgreSQL's text format, in UTC. */
+    public record StoredRow(int bucket, long offset, List<String> keyTexts) {}
+
+    /** Returns the least recently written row of each bucket that has rows, or an imported one. */
+    public Set<StoredRow> readOldestRows() {
+        TextFormat format = new TextFormat("UTC");
+        Map<Integer, StoredRow> rowsByBucket = new HashMap<>();
+        scanRows(true, (table, rows) -> {
+            for (int row = 0; row < rows.rowCount(); row++) {
+                int bucket = getBucket(rows, row);
+                long offset = getOffset(rows, row);
+                StoredRow oldest = rowsByBucket.get(bucket);
+                if (oldest == null || offset < oldest.offset()) {
+                    List<String> keyTexts = new ArrayList<>();
+                    for (int column : table.primaryKey()) {
+                        keyTexts.add(
+                                format.format(table.getColumnType(column), rows.getColumn(2 + keyTexts.size()), row));
+                    }
+                    rowsByBucket.put(bucket, new StoredRow(bucket, offset, keyTexts));
+                }
+            }
+        });
+        return Set.copyOf(rowsByBucket.values());
+    }
 
     /** Returns, for each bucket, an {@code _offset} above those of its rows. The list is empty for an empty table. */
     public List<Long> readBucketEnds() {

@@ -132,6 +132,10 @@ final class ConnectorConfig {
         return Optional.of(getSetting("database.dbname", "")).filter(name -> !name.contains("${"));
     }
 
+    String getSlotName() {
+        return getSetting("slot.name", "debezium");
+    }
+
     String getPublicationName() {
         return getSetting("publication.name", "dbz_publication");
     }

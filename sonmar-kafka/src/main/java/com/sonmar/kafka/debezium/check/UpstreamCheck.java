@@ -10,6 +10,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,18 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
      */
     record Result(@Nullable String problems, @Nullable TableIdentity identity) {}
 
+    public interface ProbeAction {
+        void runQueries(SourceKeyProbe probe) throws SQLException;
+    }
+
     /** Throws SQLSTATE 55000 with the changes that the source needs. Returns null for an unchecked source. */
     public @Nullable TableIdentity checkSource(TableDefinition table) {
         Result result = inspectSource(table, null);
         if (result.problems() != null) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", result.problems());
+        }
+        if (options.isChecked()) {
+            runWithProbe(probe -> probe.findAbsentRows(table, List.of()));
         }
         return result.identity();
     }
@@ -39,9 +47,7 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
         }
         ConnectorConfig connector = fetchConfig();
         List<String> problems = connector.listProblems();
-        String tableName = options.findValue("source_table")
-                .or(() -> connector.findTableName(options.getTopic()))
-                .orElse(null);
+        String tableName = findTableName(connector).orElse(null);
         TableIdentity identity = null;
         if (tableName == null) {
             problems.add(
@@ -67,6 +73,25 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
         return options.isChecked() && !fetchConfig().acceptsSignals();
     }
 
+    /** Throws SQLSTATE 55000 if the database's user cannot read the keys of the source table. */
+    public void runWithProbe(ProbeAction action) {
+        ConnectorConfig connector = fetchConfig();
+        String tableName = findTableName(connector).orElse("");
+        try (Connection connection = openConnection()) {
+            action.runQueries(new SourceKeyProbe(connection, connector.getSlotName(), tableName));
+        } catch (SQLException e) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(e.getSQLState())
+                    ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "grant SELECT on the primary key of %s to the user of database_url, with no row security: %s",
+                            tableName, e.getMessage())
+                    : SqlState.SYSTEM_ERROR.toException("cannot read table %s: %s", tableName, e.getMessage());
+        }
+    }
+
+    private Optional<String> findTableName(ConnectorConfig connector) {
+        return options.findValue("source_table").or(() -> connector.findTableName(options.getTopic()));
+    }
+
     private ConnectorConfig fetchConfig() {
         return ConnectorConfig.fetchConfig(
                 options.findValue("connector_url").orElseThrow(),
@@ -79,6 +104,16 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
     private TableIdentity checkTable(
             ConnectorConfig connector, String tableName, TableDefinition table, List<String> problems) {
         String url = options.findValue("database_url").orElseThrow();
+        try (Connection connection = openConnection()) {
+            SourceTableCheck check = new SourceTableCheck(connection, connector, tableName);
+            problems.addAll(check.listProblems(table));
+            return check.readIdentity();
+        } catch (SQLException e) {
+            throw SqlState.SYSTEM_ERROR.toException("cannot read the catalog of %s: %s", url, e.getMessage());
+        }
+    }
+
+    private Connection openConnection() throws SQLException {
         Properties properties = new Properties();
         // Without a password, the driver would send one from the gateway's .pgpass file.
         properties.setProperty(
@@ -88,12 +123,6 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
                         .orElse(""));
         properties.setProperty("loginTimeout", Long.toString(TIMEOUT.toSeconds()));
         properties.setProperty("socketTimeout", Long.toString(TIMEOUT.toSeconds()));
-        try (Connection connection = DriverManager.getConnection(url, properties)) {
-            SourceTableCheck check = new SourceTableCheck(connection, connector, tableName);
-            problems.addAll(check.listProblems(table));
-            return check.readIdentity();
-        } catch (SQLException e) {
-            throw SqlState.SYSTEM_ERROR.toException("cannot read the catalog of %s: %s", url, e.getMessage());
-        }
+        return DriverManager.getConnection(options.findValue("database_url").orElseThrow(), properties);
     }
 }
