@@ -2,12 +2,13 @@ package com.sonmar.archive;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +25,7 @@ public final class Archive {
     private static final double COVERAGE_CACHE_FRACTION = 0.02;
 
     private final ObjectStore store;
-    private final HeapLimiter manifestMemory = new HeapLimiter("manifest rewrites", 0.25, Duration.ofMinutes(10));
+    private final MemoryAccount manifestMemory = MemoryTree.PROCESS.getAccount(MemoryUse.MANIFESTS);
     private final FileIO fileIo;
     private final LruCache<DecodedObject, ArchiveSnapshot> snapshots =
             new LruCache<>(SNAPSHOT_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
@@ -118,7 +119,7 @@ public final class Archive {
     }
 
     /** Returns the bound on the manifests that all commits rewrite at once. */
-    HeapLimiter getManifestMemory() {
+    MemoryAccount getManifestMemory() {
         return manifestMemory;
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -42,8 +43,8 @@ public final class ArchiveSnapshot {
     private static final int ESTIMATED_METADATA_BYTES = 16 << 10;
     private static final int MAX_PRELOADED_GROUP_COUNT = 64;
 
-    /** A planned file takes about 400 bytes with its split, and one plan may take a tenth of the heap. */
-    private static final long MAX_PLANNED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 4000;
+    /** A planned file takes about 400 bytes with its split. */
+    private static final long MAX_PLANNED_FILE_COUNT = HeapLimit.PLANNED_FILES.getBytes() / 400;
 
     private final Archive archive;
     private final TableDefinition table;

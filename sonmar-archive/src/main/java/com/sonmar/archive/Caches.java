@@ -2,6 +2,8 @@ package com.sonmar.archive;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
+import com.sonmar.common.memory.MemoryTree;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
@@ -13,12 +15,24 @@ public final class Caches {
 
     private Caches() {}
 
-    /** Returns a cache that holds at most {@code heapFraction} of the heap, by the estimates of {@code byteSize}. */
+    /** Returns a cache that holds at most {@code heapFraction} of the heap, by the estimates of {@code byteSize}, and less while requests need it. */
     public static <K, V> AsyncCache<K, V> create(double heapFraction, ToLongFunction<V> byteSize) {
-        return Caffeine.newBuilder()
+        long maxBytes = MemoryTree.PROCESS.getShareBytes(heapFraction);
+        AsyncCache<K, V> cache = Caffeine.newBuilder()
                 .executor(IO_EXECUTOR)
-                .maximumWeight((long) (Runtime.getRuntime().maxMemory() * heapFraction))
+                .maximumWeight(maxBytes)
                 .<K, V>weigher((key, value) -> (int) Math.min(Integer.MAX_VALUE, byteSize.applyAsLong(value)))
                 .buildAsync();
+        return MemoryTree.PROCESS
+                .getCaches()
+                .registerCache(
+                        cache,
+                        maxBytes,
+                        target -> getEviction(target).weightedSize().orElseThrow(),
+                        (target, limitBytes) -> getEviction(target).setMaximum(limitBytes));
+    }
+
+    private static Policy.Eviction<?, ?> getEviction(AsyncCache<?, ?> cache) {
+        return cache.synchronous().policy().eviction().orElseThrow();
     }
 }

@@ -8,7 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.schema.Column;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,7 +44,7 @@ final class GroupRewriter {
     private final ArchiveSnapshot parent;
     private final Manifests manifests;
     private final ObjectLocations locations;
-    private final HeapLimiter memory;
+    private final MemoryAccount memory;
     private final Set<Integer> manifestColumnIds;
 
     /** The groups of one edit that are written at once. */
@@ -78,14 +78,14 @@ final class GroupRewriter {
         }
     }
 
-    GroupRewriter(ArchiveSnapshot parent, Manifests manifests, ObjectLocations locations, HeapLimiter memory) {
+    GroupRewriter(ArchiveSnapshot parent, Manifests manifests, ObjectLocations locations, MemoryAccount memory) {
         this.parent = parent;
         this.manifests = manifests;
         this.locations = locations;
         this.memory = memory;
         manifestColumnIds = StoredColumns.getManifestColumnIds(manifests.table());
         splitParallelism =
-                Math.clamp(memory.getCapacityBytes() / getFileBytes() / MAX_FILE_COUNT - 1, 1, SPLIT_PARALLELISM);
+                Math.clamp(memory.getLimitBytes() / getFileBytes() / MAX_FILE_COUNT - 1, 1, SPLIT_PARALLELISM);
         for (List<FileGroup> groups : parent.getGroupsBySpec()) {
             List<Edit> edits =
                     Stream.generate(Edit::new).limit(Math.max(1, groups.size())).toList();

@@ -2,6 +2,7 @@ package com.sonmar.archive;
 
 import com.google.common.hash.Hashing;
 import com.sonmar.archive.parquet.ColumnStatistics;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import java.io.IOException;
@@ -38,7 +39,7 @@ record Manifests(TableDefinition table, TableMetadata metadata, FileIO fileIo) {
     static final List<String> ALL_FIELDS = List.of("*");
 
     /** Bounds the manifests that one operation has in memory. */
-    static final int PARALLELISM = Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 4, 64);
+    static final int PARALLELISM = HeapLimit.scaleCount(32 << 20, 4, 64);
 
     /** Iceberg does not expose the snapshot ID of an entry, which a rewrite must keep, so its sequence number determines it. */
     long getSnapshotId(long sequenceNumber) {

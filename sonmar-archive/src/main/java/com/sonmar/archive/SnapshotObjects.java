@@ -1,6 +1,7 @@
 package com.sonmar.archive;
 
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotObjects {
     private static final List<String> PATH_FIELD = List.of("file_path");
 
-    /** A compared file takes about 400 bytes with its deletion vector, and all may take a twentieth of the heap. */
-    private static final long MAX_COMPARED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 8000;
+    /** A compared file takes about 400 bytes with its deletion vector. */
+    private static final long MAX_COMPARED_FILE_COUNT = HeapLimit.COMPARED_FILES.getBytes() / 400;
 
     private final ArchiveSnapshot snapshot;
     private final List<String> rootLocations = new ArrayList<>();

@@ -6,6 +6,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.CacheClient;
 import com.sonmar.dispatch.WorkerClient;
@@ -53,8 +54,8 @@ public final class Coordinator implements AutoCloseable {
     private final CpuThrottle cpuThrottle =
             new CpuThrottle(Runtime.getRuntime().availableProcessors(), Ticker.systemTicker(), LockSupport::parkNanos);
     private final TailEstimates tailRowCounts = new TailEstimates();
-    private final JoinSideCache joinSides = new JoinSideCache(
-            (long) (JOIN_SIDE_HEAP_FRACTION * Runtime.getRuntime().maxMemory()));
+    private final JoinSideCache joinSides =
+            new JoinSideCache(MemoryTree.PROCESS.getShareBytes(JOIN_SIDE_HEAP_FRACTION));
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);

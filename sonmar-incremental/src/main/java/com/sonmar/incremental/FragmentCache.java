@@ -2,6 +2,8 @@ package com.sonmar.incremental;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.Loops;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -75,9 +77,12 @@ public final class FragmentCache implements AutoCloseable {
             Settings settings) {
         committedPositions =
                 () -> Positions.of(Futures.getResult(log.runCutRound()).positions());
-        budgetBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(IncrementalSettings.HEAP_FRACTION));
+        budgetBytes = MemoryTree.PROCESS.getShareBytes(settings.get(IncrementalSettings.HEAP_FRACTION));
         runningMemory = new MemoryPool(
-                (long) (RUNNING_FRACTION * budgetBytes), settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT), null);
+                MemoryTree.PROCESS,
+                (long) (RUNNING_FRACTION * budgetBytes),
+                settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
+                null);
         scheduler = context.scheduler();
         stores = new SegmentStores(context, committedPositions);
         views = new Views(peers, context.snapshots(), runningMemory, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
@@ -151,6 +156,7 @@ public final class FragmentCache implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        setStateBytes(0);
         stores.close();
         scheduler.close();
     }
@@ -166,8 +172,15 @@ public final class FragmentCache implements AutoCloseable {
     private void evictOverBudget() {
         stores.evictPartitions();
         long cubeBytes = cubes.evictSlices((long) (MAX_CUBE_FRACTION * budgetBytes));
-        stateBytes = cubeBytes
-                + views.evictViews((long) ((1 - RUNNING_FRACTION - SMALL_TABLE_FRACTION) * budgetBytes) - cubeBytes);
+        setStateBytes(cubeBytes
+                + views.evictViews((long) ((1 - RUNNING_FRACTION - SMALL_TABLE_FRACTION) * budgetBytes) - cubeBytes));
+    }
+
+    /** Other requests give way to the views and cubes, which do not shrink for them. */
+    private synchronized void setStateBytes(long newStateBytes) {
+        long countedBytes = threads.isShutdown() ? 0 : newStateBytes;
+        MemoryTree.PROCESS.getAccount(MemoryUse.VIEWS).addBytes(countedBytes - stateBytes);
+        stateBytes = countedBytes;
     }
 
     private void repeatUntilClosed(Duration interval, Runnable action) {

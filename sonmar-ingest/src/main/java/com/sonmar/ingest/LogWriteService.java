@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.CutResolver;
@@ -33,9 +34,7 @@ public final class LogWriteService implements WriteService {
         transactions = new TransactionFactory(new EvaluationServices(log, cuts, queries, encoders), settings);
         memory = new WriteMemoryPool(settings);
         admission = new WriteAdmission(settings, System::nanoTime);
-        maxStreamBytes = Math.min(
-                settings.get(IngestSettings.MAX_REQUEST_SIZE),
-                Runtime.getRuntime().maxMemory() / 2);
+        maxStreamBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), HeapLimit.WRITE_REQUEST.getBytes());
     }
 
     /** Returns the number of writes that wait for a core, for memory or for the log. */

@@ -1,6 +1,7 @@
 package com.sonmar.logserver;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.logserver.replication.KeyOptions;
@@ -53,7 +54,6 @@ public final class LogServerSettings {
     private static final long MAX_RUN_HEAP_BYTES = 2 << 20;
     private static final long MAX_BYTES_PER_HASH = 64;
     private static final long MAX_CONFLICT_HASH_COUNT = 4 << 20;
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private LogServerSettings() {}
 
@@ -67,26 +67,27 @@ public final class LogServerSettings {
                 (int) segmentBytes,
                 settings.get(MAX_SPARE_SIZE),
                 settings.get(MIN_FREE_SIZE),
-                Math.min(MAX_QUEUED_BYTES, HEAP_BYTES / 8),
+                Math.min(MAX_QUEUED_BYTES, HeapLimit.LOG_QUEUE.getBytes()),
                 settings.get(SCRUB_INTERVAL));
     }
 
     static long getCacheBytes(Settings settings) {
-        return Math.min(settings.get(CACHE_SIZE), HEAP_BYTES / 8);
+        return Math.min(settings.get(CACHE_SIZE), HeapLimit.LOG_CACHE.getBytes());
     }
 
     /** Up to twice as much is on the heap, because the loop holds a burst's requests until it has handled the last. */
     static long getMaxPendingEntryBytes() {
-        return HEAP_BYTES / 16;
+        return HeapLimit.LOG_ADMISSION.getBytes();
     }
 
-    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes up to an eighth. */
+    /** The limit of the idempotency keys includes the entry indexes. */
     static ReplicationOptions getReplicationOptions(Settings settings) {
         return new ReplicationOptions(
                 settings.get(FAILURE_TIMEOUT),
                 settings.get(REBALANCE_DELAY),
                 settings.get(STAGING_TIMEOUT),
-                new KeyOptions(settings.get(IDEMPOTENCY_RETENTION), MAX_RUN_HEAP_BYTES, HEAP_BYTES / 2),
-                Math.min(MAX_CONFLICT_HASH_COUNT, HEAP_BYTES / 8 / MAX_BYTES_PER_HASH));
+                new KeyOptions(
+                        settings.get(IDEMPOTENCY_RETENTION), MAX_RUN_HEAP_BYTES, HeapLimit.IDEMPOTENCY_KEYS.getBytes()),
+                Math.min(MAX_CONFLICT_HASH_COUNT, HeapLimit.CONFLICT_HASHES.getBytes() / MAX_BYTES_PER_HASH));
     }
 }

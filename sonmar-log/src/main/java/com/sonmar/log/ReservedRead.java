@@ -1,8 +1,10 @@
 package com.sonmar.log;
 
 import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.memory.HeapLimiter;
-import java.time.Duration;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * arrives, so a reply that does not fit is discarded, and read again once its size is reserved.
  */
 final class ReservedRead implements AutoCloseable {
-    private static final HeapLimiter LIMITER = new HeapLimiter("large log entries", 0.125, Duration.ofMinutes(2));
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.LOG_ENTRIES);
 
     private final LogReader log;
     private final ReadRequest request;
     private final CompletableFuture<Void> arrival;
     private @Nullable ReadResult result;
     private long resultBytes;
-    private HeapLimiter.@Nullable Reservation reservation;
+    private @Nullable MemoryReservation reservation;
     private boolean isClosed;
 
     ReservedRead(LogReader log, ReadRequest request) {
@@ -37,7 +39,7 @@ final class ReservedRead implements AutoCloseable {
         if (result != null) {
             return result;
         }
-        reservation = LIMITER.reserveBytes(resultBytes);
+        reservation = ACCOUNT.reserveBytes(resultBytes);
         return Futures.getResult(log.read(request));
     }
 
@@ -59,7 +61,7 @@ final class ReservedRead implements AutoCloseable {
                 .mapToLong(entry -> entry.payload().length)
                 .sum();
         boolean isOversized = resultBytes > 2L * request.maxBytes();
-        reservation = isOversized ? LIMITER.tryReserveBytes(resultBytes) : null;
+        reservation = isOversized ? ACCOUNT.tryReserveBytes(resultBytes) : null;
         result = isOversized && reservation == null ? null : reply;
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.log;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.time.Duration;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 /** Reads one table's entries in one shard. Methods block. */
 public record TableLogReader(LogReader log, long tableId, int shard) {
     /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
-    public static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
+    public static final int MAX_READ_BYTES = Math.clamp(HeapLimit.LOG_READ.getBytes(), 1 << 18, 4 << 20);
     /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
 

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
@@ -80,6 +81,7 @@ public final class Node implements AutoCloseable {
         // Alerts need these metrics also while the start waits, which has no timeout.
         Gauge.builder("sonmar.node.ready", () -> http.getHealth() == Health.READY ? 1 : 0)
                 .register(http.getMeterRegistry());
+        resources.register(new MemoryMonitor(MemoryTree.PROCESS, http.getMeterRegistry())::close);
         new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
         Member self = new Member(
                 settings.get(NodeSettings.NAME),

@@ -1,5 +1,6 @@
 package com.sonmar.node;
 
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
@@ -37,7 +38,7 @@ public record NodeReport(boolean ready, long startMillis, long heapUsedBytes, lo
                 readiness.getAsBoolean(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 runtime.totalMemory() - runtime.freeMemory(),
-                runtime.maxMemory());
+                MemoryTree.PROCESS.getShareBytes(1));
     }
 
     private static GaugeValue readGauge(Gauge gauge) {

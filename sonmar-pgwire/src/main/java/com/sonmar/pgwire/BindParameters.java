@@ -3,14 +3,15 @@ package com.sonmar.pgwire;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ final class BindParameters {
     private static final int HEAP_BYTES_PER_ARRAY_BYTE = 64;
 
     /** Its holders wait for nothing else. */
-    private static final HeapLimiter ARRAY_LIMITER = new HeapLimiter("array parameters", 0.125, Duration.ofMinutes(2));
+    private static final MemoryAccount ARRAY_ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.ARRAY_PARAMETERS);
 
     private BindParameters() {}
 
@@ -67,7 +68,7 @@ final class BindParameters {
             }
             byte[] bytes = body.readBytes(length);
             boolean isLargeArray = type.elementType() != null && length > MessageMemory.MAX_UNRESERVED_BYTES;
-            try (var _ = isLargeArray ? ARRAY_LIMITER.reserveBytes((long) HEAP_BYTES_PER_ARRAY_BYTE * length) : null) {
+            try (var _ = isLargeArray ? ARRAY_ACCOUNT.reserveBytes((long) HEAP_BYTES_PER_ARRAY_BYTE * length) : null) {
                 values.add(
                         formats.isBinary(index) ? BinaryFormat.parse(type, bytes) : parseText(textFormat, type, bytes));
             } catch (SonmarException e) {

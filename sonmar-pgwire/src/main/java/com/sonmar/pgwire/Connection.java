@@ -3,7 +3,7 @@ package com.sonmar.pgwire;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.pgwire.PgwireServer.CancelKey;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class Connection implements Client {
     private final ActivityTracker activity = new ActivityTracker();
     private Runnable inputExhaustedListener = () -> {};
     private Runnable outputFlushListener = () -> {};
-    private HeapLimiter.Reservation messageMemory = () -> {};
+    private MemoryReservation messageMemory = () -> {};
     /** Throws if the verifier that the client has matched is no longer its user's. */
     private Runnable verifierCheck = () -> {};
 

@@ -1,7 +1,9 @@
 package com.sonmar.pgwire;
 
-import com.sonmar.common.memory.HeapLimiter;
-import java.time.Duration;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import java.util.function.BooleanSupplier;
 
 /** Bounds the heap of the large messages and HTTP queries that a process reads or serves at once. */
@@ -11,23 +13,23 @@ public final class MessageMemory {
     /** The bytes, their copy while the buffer grows, and their text in UTF-16. */
     private static final int HEAP_BYTES_PER_BYTE = 4;
 
-    private static final HeapLimiter LIMITER = new HeapLimiter("large messages", 0.125, Duration.ofMinutes(2));
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.MESSAGES);
 
     private MessageMemory() {}
 
     /** Returns a watchdog for the reading of a message that has a reservation. */
     public static StallWatchdog watchMessage() {
-        return new StallWatchdog(() -> LIMITER.hasWaiters() || PortalMemory.hasWaiters());
+        return new StallWatchdog(() -> ACCOUNT.hasWaiters() || PortalMemory.hasWaiters());
     }
 
     /** Waits until a message of {@code byteCount} may be read. */
-    public static HeapLimiter.Reservation reserveForMessage(long byteCount, BooleanSupplier isRead) {
+    public static MemoryReservation reserveForMessage(long byteCount, BooleanSupplier isRead) {
         return reserveForMessage(byteCount, false, isRead);
     }
 
-    static HeapLimiter.Reservation reserveForMessage(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
+    static MemoryReservation reserveForMessage(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
         return byteCount <= MAX_UNRESERVED_BYTES
-                ? () -> {}
-                : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount, mayOvercommit, isRead);
+                ? MemoryReservation.NONE
+                : ACCOUNT.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount, mayOvercommit, isRead);
     }
 }

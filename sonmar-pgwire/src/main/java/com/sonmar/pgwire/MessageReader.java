@@ -1,7 +1,7 @@
 package com.sonmar.pgwire;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryReservation;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,7 +59,7 @@ final class MessageReader {
      *
      * @param readCheck tells from the first bytes of a large body whether it is a read
      */
-    HeapLimiter.Reservation reserveBodyMemory(
+    MemoryReservation reserveBodyMemory(
             int maxBytes,
             boolean mayOvercommit,
             Predicate<byte[]> readCheck,

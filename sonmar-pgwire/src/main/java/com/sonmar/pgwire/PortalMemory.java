@@ -2,9 +2,11 @@ package com.sonmar.pgwire;
 
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.type.Value;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -12,16 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap of one portal's parameters and text, from its Bind message until its last row. */
 public final class PortalMemory implements AutoCloseable {
-    private static final HeapLimiter QUEUED_LIMITER = new HeapLimiter("large parameters", 0.125, Duration.ofMinutes(2));
+    private static final MemoryAccount QUEUED_ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.PARAMETERS);
 
-    /** For what is held until the client continues, and for sessions that could deadlock if they waited. */
-    private static final HeapLimiter IMMEDIATE_LIMITER = new HeapLimiter("open portals", 0.25, Duration.ZERO);
+    private static final MemoryAccount IMMEDIATE_ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.PORTALS);
 
     /** A parameter, and its copies in vectors and requests during the execution. */
     private static final int HEAP_BYTES_PER_BYTE = 4;
 
-    private final List<HeapLimiter.Reservation> reservations = new ArrayList<>();
-    private HeapLimiter.@Nullable Reservation queuedReservation;
+    private final List<MemoryReservation> reservations = new ArrayList<>();
+    private @Nullable MemoryReservation queuedReservation;
 
     /** The portal's bytes that {@code queuedReservation} covers. */
     private long queuedBytes;
@@ -29,17 +30,17 @@ public final class PortalMemory implements AutoCloseable {
     PortalMemory() {}
 
     /** Reserves memory for a cursor, or throws SQLSTATE 53200. */
-    public static HeapLimiter.Reservation reserveForCursor(String sql, List<Value> parameters) {
+    public static MemoryReservation reserveForCursor(String sql, List<Value> parameters) {
         return reserveImmediately(estimateTextBytes(sql) + estimateBytes(parameters));
     }
 
     /** Throws SQLSTATE 53200 if there is no room. */
-    static HeapLimiter.Reservation reserveImmediately(long byteCount) {
-        HeapLimiter.Reservation reservation = IMMEDIATE_LIMITER.tryReserveBytes(byteCount);
+    static MemoryReservation reserveImmediately(long byteCount) {
+        MemoryReservation reservation = IMMEDIATE_ACCOUNT.tryReserveBytes(byteCount);
         if (reservation == null) {
             throw SqlState.OUT_OF_MEMORY.toException(
                     "the portals, cursors and unexecuted statements of this gateway's sessions fill their %d bytes of heap; retry later",
-                    IMMEDIATE_LIMITER.getCapacityBytes());
+                    IMMEDIATE_ACCOUNT.getLimitBytes());
         }
         return reservation;
     }
@@ -60,13 +61,13 @@ public final class PortalMemory implements AutoCloseable {
     }
 
     static boolean hasWaiters() {
-        return QUEUED_LIMITER.hasWaiters();
+        return QUEUED_ACCOUNT.hasWaiters();
     }
 
     /** Waits for room for a Bind message that has not been read. Call it at most once, and before {@link #reserveTotal}. */
     void waitForBytes(long byteCount, boolean mayOvercommit, BooleanSupplier isRead) {
         queuedBytes = HEAP_BYTES_PER_BYTE * byteCount;
-        queuedReservation = QUEUED_LIMITER.reserveBytes(queuedBytes, mayOvercommit, isRead);
+        queuedReservation = QUEUED_ACCOUNT.reserveBytes(queuedBytes, mayOvercommit, isRead);
     }
 
     /** Grows to {@code byteCount} without waiting, or throws SQLSTATE 53200. Call it at most once. */
@@ -75,7 +76,7 @@ public final class PortalMemory implements AutoCloseable {
         addReservation(reserveImmediately(byteCount - queuedBytes));
     }
 
-    void addReservation(HeapLimiter.Reservation reservation) {
+    void addReservation(MemoryReservation reservation) {
         reservations.add(reservation);
     }
 
@@ -86,7 +87,7 @@ public final class PortalMemory implements AutoCloseable {
     /** Replaces the queued reservation by an immediate one if that fits, so that no session waits for an idle client. */
     void markIdle() {
         if (queuedReservation != null
-                && IMMEDIATE_LIMITER.tryReserveBytes(queuedBytes) instanceof HeapLimiter.Reservation reservation) {
+                && IMMEDIATE_ACCOUNT.tryReserveBytes(queuedBytes) instanceof MemoryReservation reservation) {
             addReservation(reservation);
             releaseQueuedReservation();
         }
@@ -102,7 +103,7 @@ public final class PortalMemory implements AutoCloseable {
     @Override
     public void close() {
         releaseQueuedReservation();
-        reservations.forEach(HeapLimiter.Reservation::close);
+        reservations.forEach(MemoryReservation::close);
         reservations.clear();
     }
 

@@ -1,8 +1,10 @@
 package com.sonmar.pgwire;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
-import java.time.Duration;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +18,11 @@ public final class PreparedStatements {
     private static final int BYTES_PER_COLUMN = 128;
 
     /** For the texts and descriptions of all connections. A session keeps syntax trees and plans only by soft references. */
-    private static final HeapLimiter NAMED_LIMITER = new HeapLimiter("prepared statements", 0.125, Duration.ZERO);
+    private static final MemoryAccount NAMED_ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.NAMED_STATEMENTS);
 
-    private static final PreparedTexts NAMED_TEXTS = new PreparedTexts(NAMED_LIMITER);
+    private static final PreparedTexts NAMED_TEXTS = new PreparedTexts(NAMED_ACCOUNT);
 
-    private static final HeapLimiter UNNAMED_LIMITER = new HeapLimiter("unnamed statements", 0.0625, Duration.ZERO);
+    private static final MemoryAccount UNNAMED_ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.UNNAMED_STATEMENTS);
 
     private final Map<String, Prepared> statements = new HashMap<>();
     private final Map<String, SharedReservation> reservations = new HashMap<>();
@@ -68,7 +70,8 @@ public final class PreparedStatements {
     }
 
     /** Keeps a statement's memory reserved for a portal, which may outlive it. Returns null if it has no reservation. */
-    HeapLimiter.@Nullable Reservation shareReservation(String name) {
+    @Nullable
+    MemoryReservation shareReservation(String name) {
         return reservations.get(name) instanceof SharedReservation reservation ? reservation.addReference() : null;
     }
 
@@ -76,8 +79,7 @@ public final class PreparedStatements {
     void trimUnnamedStatement() {
         if (isUnnamedBound && isUnnamedPending && statements.get("") instanceof Prepared statement) {
             isUnnamedPending = false;
-            if (UNNAMED_LIMITER.tryReserveBytes(estimateBytes(statement))
-                    instanceof HeapLimiter.Reservation reservation) {
+            if (UNNAMED_ACCOUNT.tryReserveBytes(estimateBytes(statement)) instanceof MemoryReservation reservation) {
                 replaceReservation("", reservation);
             } else {
                 removeStatement("");
@@ -95,7 +97,7 @@ public final class PreparedStatements {
 
     public void removeStatement(String name) {
         statements.remove(name);
-        if (reservations.remove(name) instanceof HeapLimiter.Reservation reservation) {
+        if (reservations.remove(name) instanceof MemoryReservation reservation) {
             reservation.close();
         }
     }
@@ -104,10 +106,10 @@ public final class PreparedStatements {
         List.copyOf(statements.keySet()).forEach(this::removeStatement);
     }
 
-    private static HeapLimiter.Reservation reserveNamedStatement(Prepared statement) {
-        if (NAMED_TEXTS.tryReserveText(statement.sql()) instanceof HeapLimiter.Reservation text) {
-            if (NAMED_LIMITER.tryReserveBytes(estimateDescriptionBytes(statement))
-                    instanceof HeapLimiter.Reservation description) {
+    private static MemoryReservation reserveNamedStatement(Prepared statement) {
+        if (NAMED_TEXTS.tryReserveText(statement.sql()) instanceof MemoryReservation text) {
+            if (NAMED_ACCOUNT.tryReserveBytes(estimateDescriptionBytes(statement))
+                    instanceof MemoryReservation description) {
                 return () -> {
                     description.close();
                     text.close();
@@ -117,10 +119,10 @@ public final class PreparedStatements {
         }
         throw SqlState.OUT_OF_MEMORY.toException(
                 "the prepared statements of this gateway's sessions fill their %d bytes of heap; deallocate some",
-                NAMED_LIMITER.getCapacityBytes());
+                NAMED_ACCOUNT.getLimitBytes());
     }
 
-    private void replaceReservation(String name, HeapLimiter.Reservation reservation) {
+    private void replaceReservation(String name, MemoryReservation reservation) {
         if (reservations.put(name, new SharedReservation(reservation)) instanceof SharedReservation previous) {
             previous.close();
         }

@@ -2,7 +2,8 @@ package com.sonmar.pgwire;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class PreparedTexts {
     private static final Interner<String> INTERNER = Interners.newWeakInterner();
 
-    private final HeapLimiter limiter;
+    private final MemoryAccount account;
     private final IdentityHashMap<String, SharedReservation> reservationsByText = new IdentityHashMap<>();
 
-    PreparedTexts(HeapLimiter limiter) {
-        this.limiter = limiter;
+    PreparedTexts(MemoryAccount account) {
+        this.account = account;
     }
 
     /** Call it before parsing {@code sql}, so that equal statements retain one instance. */
@@ -23,12 +24,12 @@ final class PreparedTexts {
     }
 
     /** Returns null if there is no room. */
-    synchronized HeapLimiter.@Nullable Reservation tryReserveText(String sql) {
+    synchronized @Nullable MemoryReservation tryReserveText(String sql) {
         if (reservationsByText.get(sql) instanceof SharedReservation existing) {
             existing.addReference();
             return () -> releaseReference(existing);
         }
-        HeapLimiter.Reservation memory = limiter.tryReserveBytes(PortalMemory.estimateTextBytes(sql));
+        MemoryReservation memory = account.tryReserveBytes(PortalMemory.estimateTextBytes(sql));
         if (memory == null) {
             return null;
         }

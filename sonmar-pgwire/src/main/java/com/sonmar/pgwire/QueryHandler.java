@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.PreparedStatements.Prepared;
@@ -154,7 +154,7 @@ final class QueryHandler implements AutoCloseable {
             throw SqlState.DUPLICATE_CURSOR.toException("portal \"%s\" already exists", portalName);
         }
         long byteCount = PortalMemory.estimateBytes(parameters);
-        if (statements.shareReservation(statementName) instanceof HeapLimiter.Reservation reservation) {
+        if (statements.shareReservation(statementName) instanceof MemoryReservation reservation) {
             bindMemory.addReservation(reservation);
         } else if (!portalName.isEmpty()) {
             byteCount += PortalMemory.estimateTextBytes(prepared.sql());

@@ -1,13 +1,13 @@
 package com.sonmar.pgwire;
 
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryReservation;
 
 /** A reference-counted reservation, which starts with one reference. Not thread-safe. */
-final class SharedReservation implements HeapLimiter.Reservation {
-    private final HeapLimiter.Reservation reservation;
+final class SharedReservation implements MemoryReservation {
+    private final MemoryReservation reservation;
     private int referenceCount = 1;
 
-    SharedReservation(HeapLimiter.Reservation reservation) {
+    SharedReservation(MemoryReservation reservation) {
         this.reservation = reservation;
     }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import io.netty.bootstrap.Bootstrap;
@@ -57,8 +58,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
-    /** Unsent replies are in direct memory, whose default limit is the size of the heap. */
-    private final ReplyBudget replyBudget = new ReplyBudget(Runtime.getRuntime().maxMemory() / 8, System::nanoTime);
+    private final ReplyBudget replyBudget = new ReplyBudget(HeapLimit.UNSENT_REPLIES.getBytes(), System::nanoTime);
 
     private final AtomicBoolean isBudgetCheckScheduled = new AtomicBoolean();
     private final ChannelGroup serverChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);

@@ -5,6 +5,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.log.CutPositions;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogClient;
@@ -36,9 +37,9 @@ final class LogOffloader {
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
     private static final int MAX_READ_BYTES = 4 << 20;
 
-    /** A segment is in memory three times while it is encoded, and all together may use a fifth of the heap. */
+    /** A segment is in memory three times while it is encoded. */
     private static final long SEGMENT_BYTES =
-            Math.min(MAX_SEGMENT_BYTES, Runtime.getRuntime().maxMemory() / (15 * SHARD_PARALLELISM));
+            Math.min(MAX_SEGMENT_BYTES, HeapLimit.OFFLOADED_SEGMENTS.getBytes() / (3 * SHARD_PARALLELISM));
 
     private final LogClient walClient;
     private final OffloadStore store;

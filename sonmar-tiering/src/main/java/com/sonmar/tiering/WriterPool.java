@@ -1,6 +1,7 @@
 package com.sonmar.tiering;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,20 +16,18 @@ import java.util.function.Supplier;
 public final class WriterPool implements AutoCloseable {
     private static final long HEAP_BYTES_PER_THREAD = 512L << 20;
     private static final long MAX_BUFFER_BYTES = 256L << 20;
-    /** A writer holds its buffer twice while it sorts, and the writers may use half of the heap. */
-    private static final int HEAP_BYTES_PER_BUFFER_BYTE = 4;
 
     private final ExecutorService executor;
+
     private final int threadCount;
     private final long bufferBytes;
 
     public WriterPool(int maxThreadCount) {
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        threadCount = Math.clamp(
-                heapBytes / HEAP_BYTES_PER_THREAD,
+        threadCount = HeapLimit.scaleCount(
+                HEAP_BYTES_PER_THREAD,
                 1,
                 Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors()));
-        bufferBytes = Math.min(MAX_BUFFER_BYTES, heapBytes / threadCount / HEAP_BYTES_PER_BUFFER_BYTE);
+        bufferBytes = Math.min(MAX_BUFFER_BYTES, HeapLimit.WRITER_BUFFERS.getBytes() / threadCount);
         executor = Executors.newFixedThreadPool(
                 threadCount,
                 Thread.ofPlatform().daemon().name("archive-writer-", 0).factory());

@@ -10,11 +10,11 @@ import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
-import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChanges;
@@ -158,7 +158,7 @@ public final class ChangeReader {
             locator.loadIndex(table, file);
         }
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
-            try (ReadBudget.Reservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
+            try (MemoryReservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
                 stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));
             }
         }
@@ -245,7 +245,7 @@ public final class ChangeReader {
         }
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
             if (!positionsByRow.isEmpty() && positionsByRow.firstKey() < rowGroup.firstRow() + rowGroup.rowCount()) {
-                try (ReadBudget.Reservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
+                try (MemoryReservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
                     readVersions(rowGroup, columnReader.apply(file, rowGroup), positionsByRow, output);
                 }
             }

@@ -3,12 +3,12 @@ package com.sonmar.union;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
-import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.HiddenRows;
@@ -59,7 +59,7 @@ record FileRun(
     }
 
     @Override
-    public ReadBudget.Reservation reserveMemory(List<Integer> columns) {
+    public MemoryReservation reserveMemory(List<Integer> columns) {
         return cache.reserveMemory(table, file, rowGroup, columns);
     }
 

@@ -1,8 +1,8 @@
 package com.sonmar.union;
 
-import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.memory.MemoryReservation;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,8 +18,8 @@ public interface RowRun {
     long estimateSizeInBytes(List<Integer> columns);
 
     /** Waits until the heap has room for the result of {@link #fetchRows}. The calling thread holds no other reservation. */
-    default ReadBudget.Reservation reserveMemory(List<Integer> columns) {
-        return ReadBudget.Reservation.NONE;
+    default MemoryReservation reserveMemory(List<Integer> columns) {
+        return MemoryReservation.NONE;
     }
 
     /** Waits for the data. {@code columns} may name hidden columns. */
@@ -31,7 +31,7 @@ public interface RowRun {
     }
 
     default void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        try (ReadBudget.Reservation _ = reserveMemory(columns)) {
+        try (MemoryReservation _ = reserveMemory(columns)) {
             fetchRows(columns).scanRows(rows -> consumer.accept(rows.decodeRows()));
         }
     }

@@ -3,9 +3,9 @@ package com.sonmar.worker;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.IntegerRange;
-import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.dispatch.WorkerProtocol.ScanPurpose;
 import com.sonmar.dispatch.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.fragment.FragmentExecutor;
@@ -206,7 +206,7 @@ final class FragmentScan {
             return;
         }
         // A step has either one row group, or tail chunks, which are decoded one at a time.
-        try (ReadBudget.Reservation _ =
+        try (MemoryReservation _ =
                 requiredRuns.getFirst().reserveMemory(request.fragment().columns())) {
             List<RowRun.FetchedRows> fetched = requiredRuns.stream()
                     .map(run -> run.fetchRows(request.fragment().columns()))

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.dispatch.WorkerProtocol.BlockPage;
 import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
@@ -25,9 +26,9 @@ import org.slf4j.LoggerFactory;
 /** The scans of a worker from START to their last page or, if they hold partitions, until they are canceled. */
 final class ScanRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-    private static final long MAX_PAGE_BYTES = Math.min(8 << 20, HEAP_BYTES / 128);
-    private static final int MAX_SPILLED_TRANSFER_COUNT = Math.clamp(HEAP_BYTES / (128 << 20), 2, 1024);
+
+    private static final long MAX_PAGE_BYTES = Math.min(8 << 20, HeapLimit.RESULT_PAGE.getBytes());
+    private static final int MAX_SPILLED_TRANSFER_COUNT = HeapLimit.scaleCount(128 << 20, 2, 1024);
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
 
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();

@@ -2,6 +2,7 @@ package com.sonmar.worker;
 
 import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.WideStepPermits;
 import java.lang.management.ManagementFactory;
@@ -89,7 +90,7 @@ final class ScanScheduler implements AutoCloseable {
 
     /** Returns {@code threadCount}, or fewer if the heap is too small for that many threads' buffers. */
     static int limitByHeap(int threadCount) {
-        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
+        return HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, threadCount);
     }
 
     private void resizePool() {

@@ -8,6 +8,7 @@ import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -70,8 +71,7 @@ public final class WorkerNode implements RoleService {
     private static final Duration OWNERSHIP_INTERVAL = Duration.ofMillis(200);
     private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
-    private static final int MAX_LONG_FILL_COUNT =
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 4);
+    private static final int MAX_LONG_FILL_COUNT = HeapLimit.scaleCount(2L << 30, 2, 4);
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_COUNTED_TABLE_COUNT = 16;
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);

@@ -11,6 +11,12 @@ import com.sonmar.archive.RowGroupSize;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.parquet.ChunkBlocks;
 import com.sonmar.common.batch.ColumnBlocks;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -37,9 +43,12 @@ public final class ColumnCache implements AutoCloseable {
 
     /** A conversion holds three copies of the column, so a larger one is read from its chunk each time. */
     private static final long MAX_CONVERTED_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 256, 2 << 20, 32 << 20);
+            Math.clamp(HeapLimit.CONVERTED_COLUMN.getBytes(), 2 << 20, 32 << 20);
 
-    private final ReadBudget budget = new ReadBudget(Runtime.getRuntime().maxMemory());
+    /** Chunks up to this size, which includes all of fixed-length values, are bounded by the number of scan threads. */
+    private static final long UNRESERVED_CHUNK_BYTES = 1 << 20;
+
+    private final MemoryAccount rowGroupMemory = MemoryTree.PROCESS.getAccount(MemoryUse.ROW_GROUPS);
     private final ArchiveReader reader;
     private final DiskCache<LocalChunks.Key> disk;
     private final MissHistory<LocalChunks.Key> diskMisses;
@@ -63,8 +72,11 @@ public final class ColumnCache implements AutoCloseable {
         long diskBytes = settings.get(ArchiveSettings.DISK_CACHE_SIZE);
         disk = new DiskCache<>(directory, diskBytes);
         diskMisses = new MissHistory<>(diskBytes);
-        long heapBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
-        heap = new HeapColumns<>(heapBytes);
+        long heapBytes = MemoryTree.PROCESS.getShareBytes(settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
+        heap = MemoryTree.PROCESS
+                .getCaches()
+                .registerCache(
+                        new HeapColumns<>(heapBytes), heapBytes, HeapColumns::getSizeInBytes, HeapColumns::setCapacity);
         heapMisses = new MissHistory<>(heapBytes);
     }
 
@@ -73,11 +85,20 @@ public final class ColumnCache implements AutoCloseable {
         return reader.measureColumns(table, file, rowGroup, columns);
     }
 
-    /** Waits until the heap has room for the result of {@link #fetchColumns}. The calling thread holds no other reservation. */
-    public ReadBudget.Reservation reserveMemory(
+    /** Waits until the heap has room for the result of {@link #fetchColumns}. The calling thread holds no other reservation. Throws SQLSTATE 53200 if the pages can never fit. */
+    public MemoryReservation reserveMemory(
             TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
-        return budget.reserveBytes(
-                file.path(), measureColumns(table, file, rowGroup, columns).pageBytes(), columns.size());
+        long pageBytes = measureColumns(table, file, rowGroup, columns).pageBytes();
+        if (pageBytes
+                <= Math.min(UNRESERVED_CHUNK_BYTES * (columns.size() + 1), HeapLimit.UNRESERVED_ROW_GROUP.getBytes())) {
+            return MemoryReservation.NONE;
+        }
+        if (pageBytes > rowGroupMemory.getMaxRequestBytes()) {
+            throw SqlState.OUT_OF_MEMORY.toException(
+                    "%d columns of a row group of %s need %d bytes of memory, but the worker's heap allows %d bytes",
+                    columns.size(), file.path(), pageBytes, rowGroupMemory.getMaxRequestBytes());
+        }
+        return rowGroupMemory.reserveBytes(pageBytes);
     }
 
     /**

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ final class HeapColumns<K> {
     /** Returns the space of replaced files to scans. */
     private static final Duration LOOKUP_EXPIRY = Duration.ofMinutes(30);
 
-    private final long capacityBytes;
+    private volatile long capacityBytes;
     private final AtomicLong lookupBytes = new AtomicLong();
 
     /** Evicts by recency: by frequency, the files that compaction has replaced would keep their successors out. */
@@ -57,15 +58,19 @@ final class HeapColumns<K> {
         return blocks;
     }
 
-    boolean isNearlyFull() {
+    long getSizeInBytes() {
         return lookupBytes.get()
-                        + scanColumns
-                                .policy()
-                                .eviction()
-                                .orElseThrow()
-                                .weightedSize()
-                                .orElseThrow()
-                > MAX_LOOKUP_FRACTION * capacityBytes;
+                + scanColumns.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    }
+
+    boolean isNearlyFull() {
+        return getSizeInBytes() > MAX_LOOKUP_FRACTION * capacityBytes;
+    }
+
+    /** Evicts the columns of scans first. {@code newCapacityBytes} is at most the initial capacity. */
+    void setCapacity(long newCapacityBytes) {
+        capacityBytes = newCapacityBytes;
+        evictExcess();
     }
 
     void putColumn(K key, PackedBlocks blocks, ColumnCache.Access access) {
@@ -75,6 +80,14 @@ final class HeapColumns<K> {
             scanColumns.invalidate(key);
         } else {
             scanColumns.put(key, blocks);
+        }
+        evictExcess();
+    }
+
+    private void evictExcess() {
+        for (Iterator<K> keys = lookupColumns.keySet().iterator();
+                lookupBytes.get() > capacityBytes && keys.hasNext(); ) {
+            lookupColumns.remove(keys.next());
         }
         scanColumns.policy().eviction().orElseThrow().setMaximum(Math.max(0, capacityBytes - lookupBytes.get()));
     }

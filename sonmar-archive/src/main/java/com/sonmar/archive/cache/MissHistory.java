@@ -1,5 +1,6 @@
 package com.sonmar.archive.cache;
 
+import com.sonmar.common.memory.HeapLimit;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,8 +13,8 @@ final class MissHistory<K> {
     /** Lets a cache take in a part of a working set that exceeds it, and frequent entries between large scans. */
     private static final double DISTANT_ADMISSION_PROBABILITY = 1.0 / 8;
 
-    /** The keys take under 1% of the heap. */
-    private static final long MAX_KEY_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
+    /** A key takes up to 256 bytes. */
+    private static final long MAX_KEY_COUNT = HeapLimit.CACHE_MISS_KEYS.getBytes() / 256;
 
     private final long capacityBytes;
 

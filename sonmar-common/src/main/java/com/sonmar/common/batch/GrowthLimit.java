@@ -1,13 +1,13 @@
 package com.sonmar.common.batch;
 
+import com.sonmar.common.memory.HeapLimit;
 import java.util.List;
 
 /** Bounds the size of the values that are computed from one batch, which no memory budget counts. */
 public final class GrowthLimit {
     /** Every core may have a batch in flight, with several intermediate values. */
     public static final long MAX_GROWTH_BYTES = Math.max(
-            4 << 20,
-            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors());
+            4 << 20, HeapLimit.WIDE_VALUES.getBytes() / Runtime.getRuntime().availableProcessors());
 
     /** Each row may add this much more, so that any number of narrow values fit. */
     public static final long MAX_ROW_GROWTH_BYTES = 256;

@@ -1,5 +1,6 @@
 package com.sonmar.common.batch;
 
+import com.sonmar.common.memory.HeapLimit;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -14,10 +15,8 @@ public final class SharedArrays {
     private static final int POOLS_PER_THREAD = 3;
 
     private static final long HEAP_BYTES_PER_THREAD = 64 << 20;
-    private static final int THREAD_COUNT = Math.clamp(
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
-            1,
-            4 * Runtime.getRuntime().availableProcessors());
+    private static final int THREAD_COUNT = HeapLimit.scaleCount(
+            HEAP_BYTES_PER_THREAD, 1, 4 * Runtime.getRuntime().availableProcessors());
     private static final List<Slot> SLOTS = Stream.generate(
                     () -> new Slot(ArrayPool.createRecycling(), new AtomicBoolean()))
             .limit((long) POOLS_PER_THREAD * THREAD_COUNT)

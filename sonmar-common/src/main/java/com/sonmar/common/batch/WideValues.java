@@ -1,11 +1,12 @@
 package com.sonmar.common.batch;
 
+import com.sonmar.common.memory.HeapLimit;
 import java.util.List;
 
 /** Reports that a thread is computing wide values, so that its scheduler can bound the number of such threads. */
 public final class WideValues {
     /** Any number of threads may hold this much. */
-    private static final long MAX_UNREPORTED_BYTES = Runtime.getRuntime().maxMemory() / 2048;
+    private static final long MAX_UNREPORTED_BYTES = HeapLimit.UNREPORTED_WIDE_VALUES.getBytes();
 
     private static final ScopedValue<Listener> LISTENER = ScopedValue.newInstance();
 

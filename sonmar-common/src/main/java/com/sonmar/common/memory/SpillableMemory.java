@@ -39,7 +39,7 @@ public final class SpillableMemory {
         long directLimit = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxDirectMemorySize")
                 .getValue());
-        long limitBytes = directLimit == 0 ? Runtime.getRuntime().maxMemory() : directLimit;
+        long limitBytes = directLimit == 0 ? HeapLimit.DEFAULT_DIRECT_MEMORY.getBytes() : directLimit;
         return new SpillableMemory(
                 (long) (limitBytes * settings.get(MemorySettings.OFF_HEAP_FRACTION)), spillDirectory);
     }

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Representation;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -23,7 +24,7 @@ public final class Projection {
     /** Beyond this size of its computed columns, a batch is split before another one is computed. */
     private static final long MAX_COMPUTED_BYTES = 4 << 20;
 
-    private static final long MAX_COMPUTED_ROW_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final long MAX_COMPUTED_ROW_BYTES = HeapLimit.COMPUTED_ROW.getBytes();
 
     private final List<Evaluator> evaluators;
 

@@ -3,6 +3,7 @@ package com.sonmar.execution.memory;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -36,7 +37,7 @@ public final class MemoryBudget implements AutoCloseable {
     /** Creates a budget outside the process's pool, for short work. It does not spill and need not be closed. */
     public MemoryBudget(long limitBytes) {
         this(
-                new MemoryPool(Runtime.getRuntime().maxMemory() / 3, limitBytes, null),
+                new MemoryPool(HeapLimit.UNPOOLED_QUERY.getBytes(), limitBytes, null),
                 MemoryPool.Share.SMALL,
                 null,
                 _ -> {});

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
 import java.nio.file.Path;
@@ -17,7 +19,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of all queries in one process. Above half of its capacity, operators that can spill do so. A query that finds no
+ * The memory of all queries in one process. Above half of its capacity, or while the node's {@link MemoryTree} is under pressure, operators that can spill do so. A query that finds no
  * room for the rest {@link #runQuery queues}, and refreshes have a reserve whatever the others hold. Thread-safe.
  */
 public final class MemoryPool {
@@ -29,6 +31,9 @@ public final class MemoryPool {
 
     /** The reserves and the exclusive query do not wait until the shared ones have given way, so the pool can be overcommitted. */
     private static final double MAX_TOTAL_FRACTION = 1.375;
+
+    /** Null for a pool outside the node's budget. */
+    private final @Nullable MemoryTree tree;
 
     private final long capacityBytes;
     private final long queryLimitBytes;
@@ -47,13 +52,23 @@ public final class MemoryPool {
         EXCLUSIVE
     }
 
-    /** Without {@code spillSpace}, a query that needs more than {@code queryLimitBytes} fails. */
+    /** Creates a pool outside the node's budget. Without {@code spillSpace}, a query that needs more than {@code queryLimitBytes} fails. */
     public MemoryPool(long capacityBytes, long queryLimitBytes, @Nullable SpillSpace spillSpace) {
-        this(capacityBytes, queryLimitBytes, spillSpace, new LargeQueryQueue(1, Duration.ofMinutes(1)));
+        this(null, capacityBytes, queryLimitBytes, spillSpace);
+    }
+
+    public MemoryPool(
+            @Nullable MemoryTree tree, long capacityBytes, long queryLimitBytes, @Nullable SpillSpace spillSpace) {
+        this(tree, capacityBytes, queryLimitBytes, spillSpace, new LargeQueryQueue(1, Duration.ofMinutes(1)));
     }
 
     private MemoryPool(
-            long capacityBytes, long queryLimitBytes, @Nullable SpillSpace spillSpace, LargeQueryQueue queue) {
+            @Nullable MemoryTree tree,
+            long capacityBytes,
+            long queryLimitBytes,
+            @Nullable SpillSpace spillSpace,
+            LargeQueryQueue queue) {
+        this.tree = tree;
         this.capacityBytes = capacityBytes;
         this.queryLimitBytes = Math.min(queryLimitBytes, (long) (MAX_QUERY_FRACTION * capacityBytes));
         this.spillSpace = spillSpace;
@@ -62,7 +77,8 @@ public final class MemoryPool {
 
     public static MemoryPool create(Settings settings, Path spillDirectory) {
         return new MemoryPool(
-                (long) (Runtime.getRuntime().maxMemory() * settings.get(ExecutionSettings.HEAP_FRACTION)),
+                MemoryTree.PROCESS,
+                MemoryTree.PROCESS.getShareBytes(settings.get(ExecutionSettings.HEAP_FRACTION)),
                 settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
                 new SpillSpace(spillDirectory, settings.get(ExecutionSettings.SPILL_LIMIT)),
                 new LargeQueryQueue(
@@ -148,11 +164,15 @@ public final class MemoryPool {
     boolean isUnderPressure(Share share, long additionalBytes, long queryBytes) {
         return isSmall(queryBytes)
                 ? !hasRoom(share, additionalBytes)
-                : getReservedBytes() + additionalBytes > SPILL_FRACTION * capacityBytes
+                : (getReservedBytes() + additionalBytes > SPILL_FRACTION * capacityBytes
+                                || isNodeUnderPressure(share, additionalBytes))
                         && !fitsReserve(share, additionalBytes, SPILL_FRACTION);
     }
 
     boolean hasRoom(Share share, long additionalBytes) {
+        if (tree != null && tree.isExhausted(additionalBytes)) {
+            return fitsReserve(share, additionalBytes, 1);
+        }
         long totalBytes = getReservedBytes() + additionalBytes;
         return switch (share) {
             case SMALL, REFRESH -> totalBytes <= capacityBytes || fitsReserve(share, additionalBytes, 1);
@@ -165,11 +185,15 @@ public final class MemoryPool {
     /** Returns whether a query that can queue has to become the exclusive one to grow. */
     boolean isContended(Share share, long additionalBytes) {
         return !hasRoom(share, additionalBytes)
+                || (share == Share.SHARED && isNodeUnderPressure(share, additionalBytes))
                 || (share == Share.SHARED && getBytes(share) + additionalBytes > SHARED_FRACTION * capacityBytes);
     }
 
     void addBytes(Share share, long difference) {
         getCounter(share).addAndGet(difference);
+        if (tree != null) {
+            tree.getAccount(MemoryUse.QUERIES).addBytes(difference);
+        }
     }
 
     /** Throws SQLSTATE 53200 if one query may not hold {@code queryBytes}. */
@@ -185,10 +209,20 @@ public final class MemoryPool {
     }
 
     SonmarException toExhaustion(long queryBytes) {
+        if (tree != null && tree.isExhausted(queryBytes)) {
+            return new PoolExhaustedException(
+                    "the query needs %d bytes of memory, but requests already hold %d bytes of this node's heap; retry later"
+                            .formatted(queryBytes, tree.getUsedBytes()));
+        }
         return new PoolExhaustedException(
                 "the query needs %d bytes of memory, but queries already hold %d of this node's %d bytes (%s); retry later"
                         .formatted(
                                 queryBytes, getReservedBytes(), capacityBytes, ExecutionSettings.HEAP_FRACTION.key()));
+    }
+
+    /** Refreshes do not give way to the node's other accounts. */
+    private boolean isNodeUnderPressure(Share share, long additionalBytes) {
+        return share != Share.REFRESH && tree != null && tree.isUnderPressure(additionalBytes);
     }
 
     private boolean fitsReserve(Share share, long additionalBytes, double fraction) {

@@ -3,6 +3,7 @@ package com.sonmar.execution.memory;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +18,7 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class WideStepPermits {
     /** A step's wide values take a few times {@link GrowthLimit#MAX_GROWTH_BYTES}. */
     public static final WideStepPermits PROCESS = new WideStepPermits(
-            Math.clamp(Runtime.getRuntime().maxMemory() / 16 / GrowthLimit.MAX_GROWTH_BYTES, 1, 1024),
+            Math.clamp(HeapLimit.WIDE_VALUES.getBytes() / GrowthLimit.MAX_GROWTH_BYTES, 1, 1024),
             Duration.ofSeconds(2));
 
     private final Semaphore permits;

@@ -1,10 +1,11 @@
 package com.sonmar.functions.format;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 
 /** Bounds an array that is parsed. An element may have two bytes in the input, and a hundred on the heap. */
 final class ArrayLimit {
-    private static final long MAX_ELEMENT_COUNT = Runtime.getRuntime().maxMemory() / 256;
+    private static final long MAX_ELEMENT_COUNT = HeapLimit.PARSED_ARRAY.getBytes() / 128;
 
     private ArrayLimit() {}
 

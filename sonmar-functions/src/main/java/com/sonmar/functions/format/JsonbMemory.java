@@ -2,8 +2,11 @@ package com.sonmar.functions.format;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -13,7 +16,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * pool, so there is no deadlock. Do not block while holding a tree.
  */
 public final class JsonbMemory implements AutoCloseable {
-    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    private static final long MAX_BYTES = HeapLimit.PARSED_JSONB.getBytes();
 
     /** Trees are held only while they are computed on, so about one for each core has this much. */
     private static final long UNRESERVED_BYTES = 256 << 10;
@@ -22,13 +25,16 @@ public final class JsonbMemory implements AutoCloseable {
     private static final int BYTES_PER_CHARACTER = 4;
 
     private static final long TIMEOUT_SECONDS = 120;
-    private static final AtomicLong FREE_POOL_BYTES =
-            new AtomicLong(Runtime.getRuntime().maxMemory() / 16);
+    private static final MemoryAccount POOL = MemoryTree.PROCESS.getAccount(MemoryUse.JSONB);
+
+    /** Counts the trees of the holder of the turn. */
+    private static final MemoryAccount OVERFLOW = MemoryTree.PROCESS.getAccount(MemoryUse.QUERIES);
+
     private static final Lock OVERFLOW_LOCK = new ReentrantLock(true);
 
     private long textBytes;
     private long treeBytes;
-    private long poolBytes;
+    private long reservedBytes;
     private boolean holdsLock;
 
     /** Reserves for a text of {@code length} that is about to be copied, and then parsed. */
@@ -48,7 +54,7 @@ public final class JsonbMemory implements AutoCloseable {
 
     private void reserveBytes(long expectedTextBytes) {
         long totalBytes = expectedTextBytes + treeBytes;
-        if (totalBytes <= UNRESERVED_BYTES + poolBytes) {
+        if (totalBytes <= UNRESERVED_BYTES + reservedBytes) {
             return;
         }
         if (Math.max(expectedTextBytes, treeBytes) > MAX_BYTES) {
@@ -56,15 +62,18 @@ public final class JsonbMemory implements AutoCloseable {
                     "a parsed jsonb value needs more than %d bytes; compute a smaller value, or give the node more heap",
                     MAX_BYTES);
         }
-        if (holdsLock) {
-            return;
-        }
-        long addedBytes = totalBytes - poolBytes;
-        if (FREE_POOL_BYTES.getAndUpdate(free -> free >= addedBytes ? free - addedBytes : free) >= addedBytes) {
-            poolBytes = totalBytes;
-        } else {
+        if (!holdsLock && !POOL.tryAddBytes(totalBytes - reservedBytes)) {
             waitForTurn();
         }
+        if (holdsLock) {
+            if (MemoryTree.PROCESS.isExhausted(totalBytes - reservedBytes)) {
+                throw SqlState.OUT_OF_MEMORY.toException(
+                        "other requests leave no room in this node's heap for a parsed jsonb value of %d bytes; retry later",
+                        totalBytes);
+            }
+            OVERFLOW.addBytes(totalBytes - reservedBytes);
+        }
+        reservedBytes = totalBytes;
     }
 
     private void waitForTurn() {
@@ -78,21 +87,16 @@ public final class JsonbMemory implements AutoCloseable {
                     "other queries' large jsonb values left no room to parse this one within %d s; retry later",
                     TIMEOUT_SECONDS);
         }
-        releasePoolBytes();
-    }
-
-    private void releasePoolBytes() {
-        if (poolBytes > 0) {
-            FREE_POOL_BYTES.addAndGet(poolBytes);
-            poolBytes = 0;
-        }
+        POOL.addBytes(-reservedBytes);
+        reservedBytes = 0;
     }
 
     @Override
     public void close() {
         textBytes = 0;
         treeBytes = 0;
-        releasePoolBytes();
+        (holdsLock ? OVERFLOW : POOL).addBytes(-reservedBytes);
+        reservedBytes = 0;
         if (holdsLock) {
             holdsLock = false;
             OVERFLOW_LOCK.unlock();

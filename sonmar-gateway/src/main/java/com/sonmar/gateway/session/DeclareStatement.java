@@ -1,6 +1,6 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.PortalMemory;
@@ -34,7 +34,7 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
     private StatementResult.Rows startQuery(List<Value> parameters) {
         StatementResult.Rows rows = (StatementResult.Rows) query.execute(parameters);
         try {
-            HeapLimiter.Reservation memory = PortalMemory.reserveForCursor(sql, parameters);
+            MemoryReservation memory = PortalMemory.reserveForCursor(sql, parameters);
             return new StatementResult.Rows(rows.columns(), rows.batches().onClose(memory::close), rows.tagFormatter());
         } catch (RuntimeException e) {
             rows.batches().close();

@@ -1,9 +1,11 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.ReadDetector;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,10 @@ final class StatementMemory {
     private static final int MAX_UNRESERVED_ELEMENT_COUNT = 4096;
     private static final int BYTES_PER_ELEMENT = 512;
 
-    private static final HeapLimiter LIMITER = new HeapLimiter("large statements", 0.25, Duration.ofMinutes(2));
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.STATEMENTS);
 
     private final BooleanSupplier mayOvercommit;
-    private HeapLimiter.@Nullable Reservation reservation;
+    private @Nullable MemoryReservation reservation;
     private String reservedSql = "";
 
     StatementMemory(BooleanSupplier mayOvercommit) {
@@ -59,7 +61,7 @@ final class StatementMemory {
         long symbolCount = sql.chars()
                 .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
                 .count();
-        reservation = LIMITER.reserveBytes(
+        reservation = ACCOUNT.reserveBytes(
                 (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes,
                 mayOvercommit.getAsBoolean(),
                 () -> ReadDetector.isRead(sql));

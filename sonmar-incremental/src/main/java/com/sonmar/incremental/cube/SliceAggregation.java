@@ -3,6 +3,7 @@ package com.sonmar.incremental.cube;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.Fragment;
@@ -24,8 +25,7 @@ import java.util.stream.Stream;
 /** Aggregates slices of one length for several cubes in one pass. */
 final class SliceAggregation {
     /** A slice with larger states has nearly a group for each row, so the cube would save little. */
-    private static final long MAX_TABLE_BYTES =
-            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
+    private static final long MAX_TABLE_BYTES = Math.min(32 << 20, HeapLimit.CUBE_SLICE.getBytes());
 
     private final List<Cube> cubes;
     private final Map<Cube, List<Slice>> slicesByCube;

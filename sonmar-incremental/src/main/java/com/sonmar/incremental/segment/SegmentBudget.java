@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.incremental.request.Medium;
 import java.util.Collection;
 import java.util.concurrent.Semaphore;
@@ -13,7 +14,7 @@ final class SegmentBudget {
     private static final double MAX_TABLE_CHANGES_FRACTION = 0.12;
     private static final double MAX_TOTAL_CHANGES_FRACTION = 0.4;
 
-    private static final int MAX_LOAD_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 8);
+    private static final int MAX_LOAD_COUNT = HeapLimit.scaleCount(2L << 30, 1, 8);
 
     private final long limitBytes;
     private final long diskLimitBytes;

@@ -4,13 +4,14 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.ObjectStore;
-import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -48,7 +49,7 @@ final class StoreSource {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     /** The large values that one load or one read of changes may hold on the heap. */
-    private static final long MAX_EXCESS_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final long MAX_EXCESS_BYTES = HeapLimit.SEGMENT_LARGE_VALUES.getBytes();
 
     private final StoreContext context;
     private final List<Integer> shards;
@@ -309,7 +310,7 @@ final class StoreSource {
 
     /** Returns the encoded bytes of a value of each column in {@code run}; none if it has no rows. */
     private static double[] measureWidths(RowRun run, List<Integer> candidates) {
-        try (ReadBudget.Reservation _ = run.reserveMemory(candidates)) {
+        try (MemoryReservation _ = run.reserveMemory(candidates)) {
             List<EncodedBatch> blocks = new ArrayList<>();
             run.fetchRows(candidates).scanRows(blocks::add);
             if (blocks.isEmpty()) {

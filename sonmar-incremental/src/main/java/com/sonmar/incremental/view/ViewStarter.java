@@ -2,6 +2,7 @@ package com.sonmar.incremental.view;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -17,8 +18,7 @@ import java.util.Optional;
 /** Computes a view's first state from the cheapest source: the view of a nearby window, a cube, or the segments alone. */
 record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, TableDemand demand) {
     /** Less history than this costs little to keep as segments, which serve every shape. */
-    private static final long MIN_CUBE_ROW_COUNT =
-            Math.min(2_000_000, Runtime.getRuntime().maxMemory() >> 11);
+    private static final long MIN_CUBE_ROW_COUNT = HeapLimit.scaleCount(2 << 10, 0, 2_000_000);
 
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {

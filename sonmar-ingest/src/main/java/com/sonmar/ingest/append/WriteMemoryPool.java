@@ -1,13 +1,13 @@
 package com.sonmar.ingest.append;
 
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimiter;
+import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.ingest.IngestSettings;
 import java.time.Duration;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,33 +17,38 @@ import org.jspecify.annotations.Nullable;
  * the request limit; the others wait.
  */
 public final class WriteMemoryPool {
-    /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. */
+    /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. They never give way to the node's other accounts. */
     private static final long SMALL_REQUEST_BYTES = 1 << 20;
 
+    /** Its reservations need not be closed, since its counters cannot reach its size. */
+    private static final MemoryTree UNLIMITED_TREE = new MemoryTree(Long.MAX_VALUE);
+
+    private final MemoryTree tree;
+    private final MemoryAccount account;
     private final long poolBytes;
     private final long maxRequestBytes;
     private final Duration timeout;
-    private final ReentrantLock lock = new ReentrantLock();
-    private final Condition released = lock.newCondition();
+
+    /** Guarded by this pool's lock, under which no memory is released to the tree. */
     private long usedPoolBytes;
+
     private volatile @Nullable Reservation largeRequest;
 
     public WriteMemoryPool(Settings settings) {
-        this(settings, 5, 2);
+        this(settings, HeapLimit.WRITE_POOL, HeapLimit.WRITE_REQUEST);
     }
 
-    private WriteMemoryPool(Settings settings, int poolHeapDivisor, int requestHeapDivisor) {
+    private WriteMemoryPool(Settings settings, HeapLimit poolLimit, HeapLimit requestLimit) {
         this(
-                Math.min(
-                        settings.get(IngestSettings.MEMORY),
-                        Runtime.getRuntime().maxMemory() / poolHeapDivisor),
-                Math.min(
-                        settings.get(IngestSettings.MAX_REQUEST_SIZE),
-                        Runtime.getRuntime().maxMemory() / requestHeapDivisor),
+                MemoryTree.PROCESS,
+                Math.min(settings.get(IngestSettings.MEMORY), poolLimit.getBytes()),
+                Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), requestLimit.getBytes()),
                 settings.get(IngestSettings.MEMORY_TIMEOUT));
     }
 
-    private WriteMemoryPool(long poolBytes, long maxRequestBytes, Duration timeout) {
+    WriteMemoryPool(MemoryTree tree, long poolBytes, long maxRequestBytes, Duration timeout) {
+        this.tree = tree;
+        account = tree.getAccount(MemoryUse.WRITES);
         this.poolBytes = poolBytes;
         this.maxRequestBytes = maxRequestBytes;
         this.timeout = timeout;
@@ -51,7 +56,7 @@ public final class WriteMemoryPool {
 
     /** Returns a reservation without a limit, for rows whose memory another one covers. */
     public static Reservation createUnlimitedReservation() {
-        return new WriteMemoryPool(Long.MAX_VALUE, Long.MAX_VALUE, Duration.ZERO).createReservation();
+        return new WriteMemoryPool(UNLIMITED_TREE, Long.MAX_VALUE, Long.MAX_VALUE, Duration.ZERO).createReservation();
     }
 
     /**
@@ -59,7 +64,7 @@ public final class WriteMemoryPool {
      * holders of the first pool may be waiting.
      */
     public static WriteMemoryPool createForReplays(Settings settings) {
-        return new WriteMemoryPool(settings, 16, 3);
+        return new WriteMemoryPool(settings, HeapLimit.REPLAY_POOL, HeapLimit.REPLAY_REQUEST);
     }
 
     public Reservation createReservation(WriteAdmission.Permit permit) {
@@ -108,13 +113,18 @@ public final class WriteMemoryPool {
                         "the write needs more than %d bytes of memory (%s, or its share of the heap); split it into smaller writes",
                         maxRequestBytes, IngestSettings.MAX_REQUEST_SIZE.key());
             }
-            lock.lock();
-            try {
-                if (!tryReserve(bytes)) {
-                    waitRunner.accept(() -> HeapLimiter.runBlockedWrite(() -> waitForMemory(bytes)));
+            if (!tryReserve(bytes)) {
+                waitRunner.accept(() -> tree.runBlockedWrite(() -> waitForMemory(bytes)));
+            }
+            if (largeRequest == this) {
+                // It may just have left the shared pool.
+                tree.admitWaiters();
+                if (heldBytes > SMALL_REQUEST_BYTES && tree.isExhausted(0)) {
+                    release(bytes);
+                    throw SqlState.OUT_OF_MEMORY.toException(
+                            "the write needs %d bytes of memory, but requests already hold %d bytes of the gateway's heap; retry later",
+                            heldBytes + bytes, tree.getUsedBytes());
                 }
-            } finally {
-                lock.unlock();
             }
         }
 
@@ -124,31 +134,26 @@ public final class WriteMemoryPool {
                 heldBytes -= bytes;
                 return;
             }
-            lock.lock();
-            try {
+            synchronized (WriteMemoryPool.this) {
                 usedPoolBytes -= largeRequest == this ? 0 : bytes;
                 heldBytes -= bytes;
                 if (heldBytes == 0 && largeRequest == this) {
                     largeRequest = null;
                 }
-                released.signalAll();
-            } finally {
-                lock.unlock();
             }
+            account.addBytes(-bytes);
         }
 
         /** Lets another request become the large one, if this one fits in the shared pool again. */
         public void returnToPool() {
-            lock.lock();
-            try {
-                if (largeRequest == this && usedPoolBytes + heldBytes <= poolBytes - poolBytes / 8) {
-                    largeRequest = null;
-                    usedPoolBytes += heldBytes;
-                    released.signalAll();
+            synchronized (WriteMemoryPool.this) {
+                if (largeRequest != this || usedPoolBytes + heldBytes > poolBytes - poolBytes / 8) {
+                    return;
                 }
-            } finally {
-                lock.unlock();
+                largeRequest = null;
+                usedPoolBytes += heldBytes;
             }
+            tree.admitWaiters();
         }
 
         public void releaseAll() {
@@ -161,33 +166,33 @@ public final class WriteMemoryPool {
         }
 
         private boolean tryReserve(long bytes) {
-            long limit = heldBytes + bytes <= SMALL_REQUEST_BYTES ? poolBytes : poolBytes - poolBytes / 8;
-            if (largeRequest != this && usedPoolBytes + bytes > limit) {
-                if (largeRequest != null) {
-                    return false;
+            synchronized (WriteMemoryPool.this) {
+                if (largeRequest != this && !fitsPool(bytes)) {
+                    if (largeRequest != null) {
+                        return false;
+                    }
+                    largeRequest = this;
+                    usedPoolBytes -= heldBytes;
                 }
-                largeRequest = this;
-                usedPoolBytes -= heldBytes;
-                released.signalAll();
+                usedPoolBytes += largeRequest == this ? 0 : bytes;
+                heldBytes += bytes;
             }
-            usedPoolBytes += largeRequest == this ? 0 : bytes;
-            heldBytes += bytes;
+            account.addBytes(bytes);
             return true;
         }
 
+        private boolean fitsPool(long bytes) {
+            return heldBytes + bytes <= SMALL_REQUEST_BYTES
+                    ? usedPoolBytes + bytes <= poolBytes
+                    : usedPoolBytes + bytes <= poolBytes - poolBytes / 8
+                            && (usedPoolBytes + bytes <= poolBytes / 4 || !tree.isUnderPressure(bytes));
+        }
+
         private void waitForMemory(long bytes) {
-            try {
-                long remainingNanos = timeout.toNanos();
-                while (!tryReserve(bytes)) {
-                    if (remainingNanos <= 0) {
-                        throw SqlState.OUT_OF_MEMORY.toException(
-                                "other writes held the gateway's %d bytes of %s for %d ms; retry later",
-                                poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());
-                    }
-                    remainingNanos = released.awaitNanos(remainingNanos);
-                }
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
+            if (!tree.waitForGrant(() -> tryReserve(bytes), timeout)) {
+                throw SqlState.OUT_OF_MEMORY.toException(
+                        "other writes held the gateway's %d bytes of %s for %d ms; retry later",
+                        poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());
             }
         }
     }

@@ -2,6 +2,7 @@ package com.sonmar.kafka.client;
 
 import com.google.common.reflect.Reflection;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * has no option and no extension point for either, so this replaces two of its private fields.
  */
 final class FetchInterceptor implements MemoryPool {
-    private static final long MAX_RESPONSE_BYTES = Runtime.getRuntime().maxMemory() / 4;
+    private static final long MAX_RESPONSE_BYTES = HeapLimit.KAFKA_RESPONSE.getBytes();
 
     private final KafkaClient client;
     private final RecordTruncator truncator = new RecordTruncator();

@@ -3,6 +3,7 @@ package com.sonmar.metadata.zookeeper;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.zookeeper.PeerStatus.State;
@@ -84,7 +85,7 @@ public final class MetadataServer implements AutoCloseable {
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
         rpcServer.register(
                 ServerHeaps.GET_HEAP_BYTES,
-                _ -> CompletableFuture.completedFuture(Runtime.getRuntime().maxMemory()));
+                _ -> CompletableFuture.completedFuture(HeapLimit.METADATA_DATABASE.getBytes()));
         DatabaseTransfer.registerHandlers(rpcServer, disk.getDatabaseDirectory());
         rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
         ClusterClock clock = new ClusterClock(ensemble.servers(), rpcClient, InstantSource.system());

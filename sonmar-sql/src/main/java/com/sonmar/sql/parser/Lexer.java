@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.sql.parser.Token.Kind;
 import com.sonmar.sql.syntax.SqlException;
 import java.nio.ByteBuffer;
@@ -17,8 +18,8 @@ final class Lexer {
     static final int MAX_TEXT_LENGTH = 64 << 20;
     static final int MAX_TOKEN_COUNT = 8_000_000;
 
-    /** With its share of the syntax tree and the plan a token takes about 128 bytes, and one text may take half of the heap. */
-    private static final long MAX_TOKEN_COUNT_IN_HEAP = Runtime.getRuntime().maxMemory() / 256;
+    /** With its share of the syntax tree and the plan a token takes about 128 bytes. */
+    private static final long MAX_TOKEN_COUNT_IN_HEAP = HeapLimit.SQL_TOKENS.getBytes() / 128;
 
     private static final int MAX_IDENTIFIER_BYTES = 63;
     private static final String PUNCTUATION = "(),;[].:";

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
@@ -25,8 +26,8 @@ import java.util.stream.LongStream;
  * time, and compares the keys themselves only where hashes are equal.
  */
 final class DuplicateKeyCheck {
-    /** A partition's hashes are held about three times while they are collected and sorted, in half of the heap. */
-    private static final int HEAP_BYTES_PER_KEY = 6 * Long.BYTES;
+    /** A partition's hashes are held about three times while they are collected and sorted. */
+    private static final int HEAP_BYTES_PER_KEY = 3 * Long.BYTES;
 
     private static final long MAX_PARTITION_KEY_COUNT = 1 << 29;
     private static final int HASHES_PER_COMPARISON_PASS = 1024;
@@ -52,7 +53,7 @@ final class DuplicateKeyCheck {
     /** Throws SQLSTATE 23505, naming the key and both of its rows, if there is a duplicate. */
     void checkKeys() {
         long partitionKeyCount =
-                Math.min(MAX_PARTITION_KEY_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY);
+                Math.min(MAX_PARTITION_KEY_COUNT, HeapLimit.IMPORTED_KEYS.getBytes() / HEAP_BYTES_PER_KEY);
         long partitionCount =
                 Math.ceilDiv(sources.stream().mapToLong(KeySource::rowCount).sum(), partitionKeyCount);
         LongStream.range(0, partitionCount).forEach(partition -> {

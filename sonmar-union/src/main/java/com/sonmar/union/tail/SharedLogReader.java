@@ -1,5 +1,6 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogReader;
@@ -27,8 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedLogReader implements LogReader, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedLogReader.class);
-    private static final long MAX_RETAINED_BYTES =
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+    private static final long MAX_RETAINED_BYTES = Math.min(128 << 20, HeapLimit.RETAINED_LOG_ENTRIES.getBytes());
     private static final int ENTRY_OVERHEAD_BYTES = 128;
     private static final Duration POLL_WAIT = Duration.ofSeconds(1);
 

@@ -3,6 +3,7 @@ package com.sonmar.union.tail;
 import com.google.common.collect.MapMaker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.log.TableLogReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +25,7 @@ final class TailHeapBudget {
     private static final double RETAINED_FRACTION = 0.75;
 
     /** A read holds two replies and a copy. */
-    private static final long MAX_READ_COUNT =
-            Runtime.getRuntime().maxMemory() / 4 / (3L * TableLogReader.MAX_READ_BYTES);
+    private static final long MAX_READ_COUNT = HeapLimit.TAIL_READS.getBytes() / (3L * TableLogReader.MAX_READ_BYTES);
 
     private static final Duration READ_QUEUE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -33,8 +33,8 @@ final class TailHeapBudget {
     private final ConcurrentMap<Integer, Semaphore> readers = new ConcurrentHashMap<>();
 
     private final long maxOpenBytes;
-    private final Semaphore decoders = new Semaphore(
-            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DECODER, 2, Integer.MAX_VALUE), true);
+    private final Semaphore decoders =
+            new Semaphore(HeapLimit.scaleCount(HEAP_BYTES_PER_DECODER, 2, Integer.MAX_VALUE), true);
     private final Set<ShardTail> tails =
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 

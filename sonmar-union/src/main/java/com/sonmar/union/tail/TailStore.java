@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogReader;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TailStore {
     /** The open chunks of all tails. Their arrays take up to twice this much heap. */
-    private static final long MAX_OPEN_BYTES = Runtime.getRuntime().maxMemory() / 24;
+    private static final long MAX_OPEN_BYTES = HeapLimit.OPEN_TAIL_CHUNKS.getBytes();
 
     private final LogReader log;
     private final Archive archive;

@@ -1,0 +1,16 @@
+package com.sonmar.common.memory;
+
+/** Bytes of a {@link MemoryAccount}. It is closed exactly once. */
+@FunctionalInterface
+public interface MemoryReservation extends AutoCloseable {
+    MemoryReservation NONE = () -> {};
+
+    /**
+     * Declares that the work has only its result left to send, at a client's pace, and retains at most half of its estimate.
+     * That half moves to a second limit of the same size if it fits, so that no request waits for the client.
+     */
+    default void markSuspended() {}
+
+    @Override
+    void close();
+}

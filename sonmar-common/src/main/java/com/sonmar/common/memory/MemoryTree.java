@@ -1,0 +1,179 @@
+package com.sonmar.common.memory;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.concurrent.Futures;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The budget of one heap. Its children are a {@link MemoryAccount} for each {@link MemoryUse} and the {@link CacheShares}, and it has
+ * the only queue in which requests wait for bytes. Thread-safe.
+ *
+ * <p>Under pressure, each account admits one request beyond its minimum. Such a request waits only for holders of its own account, as it
+ * would at the account's limit, so pressure adds no deadlock. Only the minimums are served once the heap is exhausted.
+ */
+public final class MemoryTree {
+    /** The nodes that tests run in one JVM share its heap, and therefore this tree. */
+    public static final MemoryTree PROCESS = new MemoryTree(Runtime.getRuntime().maxMemory());
+
+    private static final double PRESSURE_FRACTION = 0.5;
+
+    /** The bound of what stays on the heap without a running request: caches, portals and prepared statements. */
+    private static final double RETENTION_FRACTION = 0.7;
+
+    private static final double EXHAUSTION_FRACTION = 0.9;
+
+    private final long heapBytes;
+    private final Map<MemoryUse, MemoryAccount> accounts = new EnumMap<>(MemoryUse.class);
+    private final CacheShares caches;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger blockedWriteCount = new AtomicInteger();
+
+    /** In order of arrival. The tree's lock guards it and the accounts' reservations. */
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    private volatile int waiterCount;
+
+    private static final class Waiter {
+        final BooleanSupplier grant;
+        final CountDownLatch admission = new CountDownLatch(1);
+
+        Waiter(BooleanSupplier grant) {
+            this.grant = grant;
+        }
+    }
+
+    public MemoryTree(long heapBytes) {
+        this.heapBytes = heapBytes;
+        caches = new CacheShares(heapBytes, () -> (long) (RETENTION_FRACTION * heapBytes) - usedBytes.get());
+        for (MemoryUse use : MemoryUse.values()) {
+            accounts.put(use, new MemoryAccount(this, use, heapBytes));
+        }
+    }
+
+    public MemoryAccount getAccount(MemoryUse use) {
+        return requireNonNull(accounts.get(use));
+    }
+
+    public CacheShares getCaches() {
+        return caches;
+    }
+
+    /** Returns the size of a pool or cache whose setting is {@code heapFraction}. */
+    public long getShareBytes(double heapFraction) {
+        return (long) (heapFraction * heapBytes);
+    }
+
+    /** Returns the bytes of all accounts, without the caches. */
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    public int getWaiterCount() {
+        return waiterCount;
+    }
+
+    /** Returns whether work should spill, or take turns, rather than hold {@code additionalBytes} more. */
+    public boolean isUnderPressure(long additionalBytes) {
+        return usedBytes.get() + additionalBytes > PRESSURE_FRACTION * heapBytes;
+    }
+
+    /** Returns whether only a reserved minimum may grow by {@code additionalBytes}. */
+    public boolean isExhausted(long additionalBytes) {
+        return usedBytes.get() + additionalBytes > EXHAUSTION_FRACTION * heapBytes;
+    }
+
+    /**
+     * Runs a write's {@code wait} for another transaction. The write keeps its reservations, and that transaction's client may be
+     * waiting for a read, so meanwhile each account admits reads to a reserve beyond its limit.
+     */
+    public void runBlockedWrite(Runnable wait) {
+        blockedWriteCount.incrementAndGet();
+        try {
+            admitWaiters();
+            wait.run();
+        } finally {
+            blockedWriteCount.decrementAndGet();
+        }
+    }
+
+    /**
+     * Queues until {@code grant} has returned true, or returns false after {@code timeout}. Any thread that releases memory calls
+     * {@code grant} under the tree's lock, so it must not block or release memory.
+     */
+    public boolean waitForGrant(BooleanSupplier grant, Duration timeout) {
+        Waiter waiter = new Waiter(grant);
+        synchronized (this) {
+            waiters.add(waiter);
+            waiterCount = waiters.size();
+            admitWaiters();
+        }
+        try {
+            if (waiter.admission.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                return true;
+            }
+        } catch (InterruptedException e) {
+            removeWaiter(waiter);
+            throw Futures.toCancellation(e);
+        }
+        return !removeWaiter(waiter);
+    }
+
+    /** Offers memory to the waiting requests, oldest first. A pool calls it after a change that releases no bytes. */
+    public void admitWaiters() {
+        if (waiterCount > 0) {
+            synchronized (this) {
+                while (admitWaitersOnce()) {
+                    waiterCount = waiters.size();
+                }
+            }
+        }
+    }
+
+    boolean canRetain(long additionalBytes) {
+        return usedBytes.get() + additionalBytes <= RETENTION_FRACTION * heapBytes;
+    }
+
+    boolean hasBlockedWrite() {
+        return blockedWriteCount.get() > 0;
+    }
+
+    void addBytes(long difference) {
+        long totalBytes = usedBytes.addAndGet(difference);
+        if (difference > 0) {
+            caches.resizeIfGrown(totalBytes);
+        } else {
+            admitWaiters();
+        }
+    }
+
+    private boolean admitWaitersOnce() {
+        boolean hasAdmitted = false;
+        for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
+            Waiter waiter = iterator.next();
+            if (waiter.grant.getAsBoolean()) {
+                iterator.remove();
+                waiter.admission.countDown();
+                hasAdmitted = true;
+            }
+        }
+        return hasAdmitted;
+    }
+
+    /** Returns false if {@code waiter} has been admitted. */
+    private synchronized boolean removeWaiter(Waiter waiter) {
+        boolean isRemoved = waiters.remove(waiter);
+        waiterCount = waiters.size();
+        return isRemoved;
+    }
+}

@@ -1,0 +1,49 @@
+package com.sonmar.common.memory;
+
+import java.time.Duration;
+
+/** The accounts of a {@link MemoryTree}. Their limits sum to more than the heap, and the tree bounds their total. */
+public enum MemoryUse {
+    MESSAGES("large messages", 0.125, Duration.ofMinutes(2)),
+    PARAMETERS("large parameters", 0.125, Duration.ofMinutes(2)),
+    ARRAY_PARAMETERS("array parameters", 0.125, Duration.ofMinutes(2)),
+    STATEMENTS("large statements", 0.25, Duration.ofMinutes(2)),
+
+    /** What is held until the client continues, and what sessions need that could deadlock if they waited. */
+    PORTALS("open portals", 0.25, Duration.ZERO),
+    NAMED_STATEMENTS("prepared statements", 0.125, Duration.ZERO),
+    UNNAMED_STATEMENTS("unnamed statements", 0.0625, Duration.ZERO),
+
+    LOG_ENTRIES("large log entries", 0.125, Duration.ofMinutes(2)),
+    ROW_GROUPS("large row groups", 0.125, 0.6, Duration.ofMinutes(10)),
+    MANIFESTS("manifest rewrites", 0.25, Duration.ofMinutes(10)),
+    JSONB("jsonb values", 0.0625, Duration.ZERO),
+
+    // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.
+    QUERIES("queries", 1, Duration.ZERO),
+    WRITES("writes", 1, Duration.ZERO),
+    VIEWS("views", 1, Duration.ZERO);
+
+    /** A plural noun, for errors. */
+    final String description;
+
+    /** Of the heap. */
+    final double limitFraction;
+
+    /** Of the heap. A larger request counts as this much. One above the limit runs alone. */
+    final double maxRequestFraction;
+
+    final Duration timeout;
+
+    /** Smaller requests proceed beside the largest. */
+    MemoryUse(String description, double limitFraction, Duration timeout) {
+        this(description, limitFraction, 0.75 * limitFraction, timeout);
+    }
+
+    MemoryUse(String description, double limitFraction, double maxRequestFraction, Duration timeout) {
+        this.description = description;
+        this.limitFraction = limitFraction;
+        this.maxRequestFraction = maxRequestFraction;
+        this.timeout = timeout;
+    }
+}
