@@ -54,7 +54,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private final AtomicLong lastTimestampMicros = new AtomicLong();
 
     /** The version of fresh cuts, with a pin that lets queries pin it without a remote call. */
-    private @Nullable PinnedCatalog adopted;
+    private volatile @Nullable PinnedCatalog adopted;
 
     private volatile @Nullable CutRound lastRound;
 
@@ -236,10 +236,8 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
 
     @Override
     public Catalog getCatalog() {
-        synchronized (this) {
-            if (adopted != null) {
-                return adopted.catalog();
-            }
+        if (adopted instanceof PinnedCatalog current) {
+            return current.catalog();
         }
         adoptLatest();
         return getCatalog();

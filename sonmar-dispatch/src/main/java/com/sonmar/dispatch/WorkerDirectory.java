@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,10 @@ final class WorkerDirectory {
     private final WorkerPings pings;
     private volatile @Nullable WorkerAssignment assignment;
     private final SuspectedWorkers suspects;
-    private final Cache<Member, Long> recentRepliers =
-            Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
+    private final Cache<Member, AtomicLong> replyNanosByWorker = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build();
 
     /** {@code probe} completes with whether the worker has replied. */
     WorkerDirectory(
@@ -103,20 +106,21 @@ final class WorkerDirectory {
 
     /** A worker that accepts no connection is not merely slow. */
     void recordRefusal(Member worker) {
-        recentRepliers.invalidate(worker);
+        replyNanosByWorker.invalidate(worker);
     }
 
     void recordReply(Member worker) {
-        recentRepliers.put(worker, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        replyNanosByWorker.get(worker, _ -> new AtomicLong(nowNanos)).set(nowNanos);
     }
 
     boolean hasRepliedWithin(Member worker, Duration period) {
-        Long replyNanos = recentRepliers.getIfPresent(worker);
-        return replyNanos != null && System.nanoTime() - replyNanos < period.toNanos();
+        return replyNanosByWorker.getIfPresent(worker) instanceof AtomicLong replyNanos
+                && System.nanoTime() - replyNanos.get() < Math.min(period.toNanos(), SILENCE_TIMEOUT.toNanos());
     }
 
     /** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */
     boolean isAlive(Member worker) {
-        return isAvailable(worker) || recentRepliers.getIfPresent(worker) != null;
+        return isAvailable(worker) || hasRepliedWithin(worker, SILENCE_TIMEOUT);
     }
 }

@@ -5,12 +5,12 @@ import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Estimates the number of distinct values that the filters of a table's recent fragments select in each column. Thread-safe. */
 public final class FilterStatistics {
@@ -20,7 +20,9 @@ public final class FilterStatistics {
     /** Two values of a column, such as sales and refunds, are usually different panels and not one panel's scopes. */
     private static final int MIN_VARYING_VALUE_COUNT = 3;
 
-    private Map<Integer, BitSet> currentByFieldId = new HashMap<>();
+    /** A bitmap is replaced and never changed, so that a request whose value is known takes no lock. */
+    private volatile Map<Integer, BitSet> currentByFieldId = new ConcurrentHashMap<>();
+
     private Map<Integer, BitSet> previousByFieldId = Map.of();
 
     public void recordFilters(Fragment fragment) {
@@ -32,8 +34,12 @@ public final class FilterStatistics {
                 long hash = VectorHashes.hashLong(
                         (long) Objects.hashCode(ranges.getFirst().low().object()) << Integer.SIZE
                                 ^ Objects.hashCode(ranges.getLast().high().object()));
-                synchronized (this) {
-                    getBitmap(fragment.table().columns().get(column).id()).set(Math.floorMod(hash, BIT_COUNT));
+                int fieldId = fragment.table().columns().get(column).id();
+                int bit = Math.floorMod(hash, BIT_COUNT);
+                if (!(currentByFieldId.get(fieldId) instanceof BitSet bitmap && bitmap.get(bit))) {
+                    BitSet added = new BitSet();
+                    added.set(bit);
+                    addBits(fieldId, added);
                 }
             }
         });
@@ -65,23 +71,26 @@ public final class FilterStatistics {
     /** Forgets the filters that have not been recorded since the previous call. */
     public synchronized void startPeriod() {
         previousByFieldId = currentByFieldId;
-        currentByFieldId = new HashMap<>();
+        currentByFieldId = new ConcurrentHashMap<>();
     }
 
     /** Returns the input of another worker's {@link #addBitmaps}, by field ID. */
     public synchronized Map<Integer, long[]> exportBitmaps() {
         FilterStatistics united = new FilterStatistics();
-        List.of(previousByFieldId, currentByFieldId)
-                .forEach(period -> period.forEach(
-                        (fieldId, bitmap) -> united.getBitmap(fieldId).or(bitmap)));
+        List.of(previousByFieldId, currentByFieldId).forEach(period -> period.forEach(united::addBits));
         return Map.copyOf(Maps.transformValues(united.currentByFieldId, BitSet::toLongArray));
     }
 
     public synchronized void addBitmaps(Map<Integer, long[]> bitmapsByFieldId) {
-        bitmapsByFieldId.forEach((fieldId, words) -> getBitmap(fieldId).or(BitSet.valueOf(words)));
+        bitmapsByFieldId.forEach((fieldId, words) -> addBits(fieldId, BitSet.valueOf(words)));
     }
 
-    private BitSet getBitmap(int fieldId) {
-        return currentByFieldId.computeIfAbsent(fieldId, _ -> new BitSet());
+    private void addBits(int fieldId, BitSet bits) {
+        currentByFieldId.merge(fieldId, bits, (previous, _) -> {
+            BitSet united = new BitSet(BIT_COUNT);
+            united.or(previous);
+            united.or(bits);
+            return united;
+        });
     }
 }

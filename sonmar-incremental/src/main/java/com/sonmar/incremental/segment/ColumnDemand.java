@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The columns that a table's recent requests have read, and how far back from their current time. A store holds each column only for
@@ -18,10 +19,12 @@ final class ColumnDemand {
     /** The key of the greatest age of any request. */
     private static final int ANY_COLUMN = SegmentLayout.NONE;
 
+    private static final long LAST_USE_PRECISION_NANOS = Duration.ofMillis(50).toNanos();
+
     private final long margin;
     private Map<Integer, Long> previousAges = new HashMap<>();
-    private Map<Integer, Long> currentAges = new HashMap<>();
-    private final Map<Integer, Long> lastUseNanosByColumn = new HashMap<>();
+    private volatile Map<Integer, Long> currentAges = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> lastUseNanosByColumn = new ConcurrentHashMap<>();
     private final Set<Integer> permanentColumns = new HashSet<>();
 
     private volatile Map<Integer, Long> agesByColumn = Map.of();
@@ -66,12 +69,28 @@ final class ColumnDemand {
                 && requestColumns.stream().allMatch(column -> getStartTime(column) <= startTime);
     }
 
-    /** Records a request at {@code requestNow} that reads {@code requestColumns} from {@code startTime} on. */
-    synchronized void recordRequest(List<Integer> requestColumns, long startTime, long requestNow) {
+    /** Records a request at {@code requestNow} that reads {@code requestColumns} from {@code startTime} on. Few requests take the lock. */
+    void recordRequest(List<Integer> requestColumns, long startTime, long requestNow) {
         now = requestNow;
         long age = startTime <= TimeRanges.MIN_TIME
                 ? Long.MAX_VALUE
                 : Math.max(0, LongMath.saturatedSubtract(requestNow, startTime));
+        long nowNanos = System.nanoTime();
+        if (!isRecorded(ANY_COLUMN, age, nowNanos)
+                || !requestColumns.stream().allMatch(column -> isRecorded(column, age, nowNanos))) {
+            raiseAges(requestColumns, age);
+        }
+    }
+
+    /** An age is published after it is raised, so both maps are read. */
+    private boolean isRecorded(int column, long age, long nowNanos) {
+        return age <= currentAges.getOrDefault(column, -1L)
+                && age <= agesByColumn.getOrDefault(column, -1L)
+                && lastUseNanosByColumn.get(column) instanceof Long lastUseNanos
+                && nowNanos - lastUseNanos < LAST_USE_PRECISION_NANOS;
+    }
+
+    private synchronized void raiseAges(List<Integer> requestColumns, long age) {
         boolean hasGrown = raiseAge(ANY_COLUMN, age);
         for (int column : requestColumns) {
             hasGrown |= raiseAge(column, age);
@@ -100,7 +119,7 @@ final class ColumnDemand {
     /** Forgets the requests before the previous call. */
     synchronized void startPeriod() {
         previousAges = currentAges;
-        currentAges = new HashMap<>();
+        currentAges = new ConcurrentHashMap<>();
         publishAges();
     }
 

@@ -1,0 +1,29 @@
+# Hedged calls and cold-start waits
+
+## Paused and starved workers
+
+Only the refresh of an existing view was hedged, and only if its group was silent at one instant, 200 ms after the call. A lookup or a first execution that was sent
+in the 300 to 550 ms before a pause became known waited for `query.worker-timeout`, 1.5 s. A worker that runs 5% of the time is never silent, so it kept its work.
+
+| Option | Verdict |
+| --- | --- |
+| Hedge every late call | Doubles the load of a cluster that is late because it is busy. |
+| Hedge if the worker has replied to no call in 100 ms, as before | On a quiet cluster every worker meets that, so each slow first execution would run twice. |
+| Use the status polls | They need 300 to 550 ms. |
+| Ping when a call is 100 ms late, and hedge if that is unanswered for 100 ms | Chosen. All late calls share one ping for each worker, and the test repeats until the call ends. |
+
+A scan is hedged only until its first page, and only to workers that hold its shards: a substitute would take seconds to read the tails.
+
+For a starved worker, the gateway remembers which of the last eight status polls took over 20 ms. Five make the worker slow, but only if another has none, because a
+pause of the gateway or a saturated host delays all replies. A mean of the latencies was rejected: one garbage collection of 200 ms would move all views.
+This rule has a unit test. It has not been measured under load.
+
+## What refreshes wait for in a cold start
+
+One run of `bench dashboards --scale 0.001 --change-rate 50000` at 2,400 queries/s, on 32 shared AMD EPYC cores, with a timer around each phase of a refresh. The backlog ended after 30 s.
+
+We expected loads of rows to dominate. In the first 20 s the JIT compilers took 42% of the workers' CPU time and 53% of the gateway's, scans of segments 17%, and writing segments 4%.
+
+Between 12 and 25 s, refreshes of about 100 rows spent 82 ms in planning their delta, which takes 0.1 ms of CPU. Together with similar ones they held the client's connections
+longer than all first executions did. Each took two monitors that all refreshes of a table share, up to five times. A monitor's virtual waiters resume one at a time, each after its own wait for a core,
+so we infer a convoy. `ColumnDemand` and `FilterStatistics` now lock only to record something new. That change was not measured alone.
