@@ -31,6 +31,9 @@ final class ScanRegistry implements AutoCloseable {
     private static final int MAX_SPILLED_TRANSFER_COUNT = HeapLimit.scaleCount(128 << 20, 2, 1024);
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A gateway polls a running scan without a break, so this ends the work for the clients of one that is lost. */
+    private static final Duration RUNNING_ABANDONMENT_TIMEOUT = Duration.ofSeconds(5);
+
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
 
     /**
@@ -226,10 +229,10 @@ final class ScanRegistry implements AutoCloseable {
     }
 
     /** Cancels the scans whose gateway has stopped polling. */
-    void cancelAbandonedScans() {
-        long now = System.nanoTime();
+    void cancelAbandonedScans(long nowNanos) {
         scans.values().stream()
-                .filter(scan -> now - scan.lastPollNanos > ABANDONMENT_TIMEOUT.toNanos())
+                .filter(scan -> nowNanos - scan.lastPollNanos
+                        > (scan.result.isDone() ? ABANDONMENT_TIMEOUT : RUNNING_ABANDONMENT_TIMEOUT).toNanos())
                 .forEach(scan -> cancel(scan.id));
     }
 

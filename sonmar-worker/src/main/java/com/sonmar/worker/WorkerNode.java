@@ -311,7 +311,7 @@ public final class WorkerNode implements RoleService {
     }
 
     private void runMaintenance() {
-        scans.cancelAbandonedScans();
+        scans.cancelAbandonedScans(System.nanoTime());
         tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
     }
 
