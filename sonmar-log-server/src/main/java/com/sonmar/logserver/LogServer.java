@@ -204,6 +204,7 @@ public final class LogServer {
                 isDraining,
                 liveIncarnations,
                 context.peers().listUnreachableAddresses(),
+                context.peers().listDelayedAddresses(),
                 shardStatuses);
     }
 

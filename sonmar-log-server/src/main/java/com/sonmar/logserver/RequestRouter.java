@@ -85,7 +85,14 @@ final class RequestRouter {
     }
 
     void registerPeerMethods(Supplier<PeerProtocol.NodeStatus> getStatus) {
-        register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus.get()));
+        // A heartbeat overtakes queued requests, so that a busy leader does not count as delayed.
+        environment
+                .rpcServer()
+                .register(
+                        PeerProtocol.HEARTBEAT,
+                        _ -> submitRequest(
+                                context.loop()::executeUnordered,
+                                () -> CompletableFuture.completedFuture(getStatus.get())));
         environment
                 .rpcServer()
                 .register(

@@ -27,7 +27,17 @@ public final class PeerMonitor {
 
     private static final int ISOLATION_TIMEOUT_FACTOR = 5;
 
-    private static final class Peer {
+    /** A peer is delayed if its median round trip exceeds this, and {@link #DELAY_FACTOR} times that of the fastest peer. */
+    private static final Duration MIN_DELAY = Duration.ofMillis(20);
+
+    private static final int DELAY_FACTOR = 4;
+
+    private final class Peer {
+        /** It spans two failure timeouts, so that one pause below the timeout does not change its median. */
+        final RoundTripWindow roundTrips = new RoundTripWindow(Math.toIntExact(2 * options.getFailureTicks() + 1));
+
+        long delayEndTick;
+
         PeerProtocol.@Nullable NodeStatus status;
         long statusRequestTick;
         long lastReplyTick;
@@ -66,6 +76,7 @@ public final class PeerMonitor {
     public void runTick(PeerProtocol.NodeStatus ownStatus, Set<NodeAddress> addresses) {
         tick++;
         peers.keySet().retainAll(addresses);
+        updateDelays();
         updateLiveNodes(ownStatus);
         diskBudget.addReport(ownStatus, liveNodes.size(), diskBudget.getCompletedBytes());
         for (NodeAddress address : addresses) {
@@ -77,11 +88,14 @@ public final class PeerMonitor {
 
     private void sendHeartbeat(NodeAddress address, Peer peer) {
         long requestTick = tick;
+        long startNanos = loop.getNanos();
+        peer.roundTrips.recordRequest(tick);
         long completedBytes = diskBudget.getCompletedBytes();
         Duration timeout = options.failureTimeout().multipliedBy(3);
         loop.handleResult(
                 rpc.call(address, PeerProtocol.HEARTBEAT, new PeerProtocol.Heartbeat(), timeout),
                 status -> {
+                    peer.roundTrips.recordReply(requestTick, loop.getNanos() - startNanos);
                     if (requestTick > peer.statusRequestTick) {
                         peer.status = status;
                         peer.statusRequestTick = requestTick;
@@ -100,6 +114,32 @@ public final class PeerMonitor {
                         peer.undeliveredCount++;
                     }
                 });
+    }
+
+    /** A pause or an overload of this node delays the replies of all peers, so they are compared with each other. */
+    private void updateDelays() {
+        Map<Peer, Long> medianNanosByPeer = new LinkedHashMap<>();
+        for (Peer peer : peers.values()) {
+            if (isReachable(peer)) {
+                medianNanosByPeer.put(peer, peer.roundTrips.computeMedianNanos());
+            } else {
+                peer.roundTrips.clearSamples();
+            }
+        }
+        long lowestNanos = medianNanosByPeer.values().stream().reduce(Long.MAX_VALUE, Math::min);
+        medianNanosByPeer.forEach((peer, medianNanos) -> {
+            if (medianNanos > MIN_DELAY.toNanos() && medianNanos / DELAY_FACTOR > lowestNanos) {
+                peer.delayEndTick = tick + options.getRebalanceTicks();
+            }
+        });
+    }
+
+    /** Returns the peers whose replies have been delayed within the rebalance delay. */
+    public List<NodeAddress> listDelayedAddresses() {
+        return peers.entrySet().stream()
+                .filter(peer -> tick < peer.getValue().delayEndTick)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private void updateLiveNodes(PeerProtocol.NodeStatus ownStatus) {
@@ -185,8 +225,20 @@ public final class PeerMonitor {
     }
 
     /** Returns whether a live node reports a disk that does not keep up with its appends. */
-    boolean isSlow(Replica replica) {
+    boolean hasSlowDisk(Replica replica) {
         return findStatus(replica).filter(PeerProtocol.NodeStatus::isSlow).isPresent();
+    }
+
+    /** Returns whether a majority of the live nodes report that {@code replica} answers late. */
+    boolean isDelayed(Replica replica) {
+        long reportCount = liveNodes.values().stream()
+                .filter(node -> node.status().delayedAddresses().contains(replica.address()))
+                .count();
+        return 2 * reportCount > liveNodes.size();
+    }
+
+    boolean isSlow(Replica replica) {
+        return hasSlowDisk(replica) || isDelayed(replica);
     }
 
     /**

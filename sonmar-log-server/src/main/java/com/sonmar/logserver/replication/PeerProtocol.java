@@ -61,6 +61,7 @@ public final class PeerProtocol {
      * @param headroomBytes how much more all leaders together may send it
      * @param liveIncarnations the nodes that it has working connections with in both directions
      * @param unreachableAddresses the nodes that do not answer its own heartbeats
+     * @param delayedAddresses the nodes that answer them much later than another node does
      */
     public record NodeStatus(
             Replica replica,
@@ -70,6 +71,7 @@ public final class PeerProtocol {
             boolean isDraining,
             List<Long> liveIncarnations,
             List<NodeAddress> unreachableAddresses,
+            List<NodeAddress> delayedAddresses,
             List<ShardStatus> shards) {}
 
     /**

@@ -3,6 +3,7 @@ package com.sonmar.logserver.replication;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +129,9 @@ final class Recovery {
                 && !service.mayEndAt(record, targetEnd, longestCopy.replica())) {
             return;
         }
-        if (!contactedNodes.containsAll(participantNames)
-                || !listUnrecordedNames().isEmpty()) {
+        boolean hasContactedAll = listParticipants().stream()
+                .allMatch(node -> contactedNodes.contains(node.name()) || isDelayedReplica(node));
+        if (!hasContactedAll || !listUnrecordedNames().isEmpty()) {
             return;
         }
         List<Replica> holders = listHolders(targetEnd);
@@ -138,6 +141,11 @@ final class Recovery {
                 && responders.stream().filter(context.peers()::mayBeWritable).allMatch(holders::contains)) {
             findReplicatedEnd().ifPresent(this::proposeSeal);
         }
+    }
+
+    /** The seal does not wait for such a node, and keeps it as a follower without its reply. */
+    private boolean isDelayedReplica(Replica node) {
+        return record.epoch().replicas().contains(node) && context.peers().isDelayed(node);
     }
 
     /** Returns the responders of which a restore might not learn. */
@@ -213,7 +221,11 @@ final class Recovery {
                         // A sole holder leads, since the others cannot write what they lack.
                         holders.equals(List.of(reply.replica())) ? -1 : reply.missingEntryCount(),
                         endPosition - reply.durableEnd()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        listParticipants().stream()
+                .filter(node -> isDelayedReplica(node) && !replies.containsKey(node.name()))
+                .forEach(node -> candidates.add(new Placement.Candidate(
+                        node, peers.mayBeWritable(node), true, false, Long.MAX_VALUE, Long.MAX_VALUE)));
         return Placement.chooseReplicas(peers.getPreferredReplicas(record.shard()), candidates);
     }
 }

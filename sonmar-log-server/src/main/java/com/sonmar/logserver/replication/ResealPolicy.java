@@ -25,6 +25,7 @@ final class ResealPolicy {
     enum Reason {
         RESTARTED,
         LEADER_DOWN,
+        LEADER_DELAYED,
         FOLLOWER_DOWN,
         ENTRY_LOST,
         TOO_FEW_REPLICAS,
@@ -93,7 +94,19 @@ final class ResealPolicy {
         if (epoch.getLeader().equals(context.self())) {
             return findLeaderReason(record);
         }
-        return peers.isDownForTwoNodes(epoch.getLeader()) ? Reason.LEADER_DOWN : null;
+        if (peers.isDownForTwoNodes(epoch.getLeader())) {
+            return Reason.LEADER_DOWN;
+        }
+        return peers.isDelayed(epoch.getLeader()) && canReplaceLeader(record) ? Reason.LEADER_DELAYED : null;
+    }
+
+    /** A follower seals for a delayed leader, whose own seal would stop writes for several of its delays. */
+    private boolean canReplaceLeader(ShardRecord record) {
+        Replica self = context.self();
+        return !peers.isSlow(self)
+                && peers.hasSealedEntries(self, record)
+                && record.epoch().getFollowers().stream()
+                        .allMatch(follower -> peers.isLive(follower) && peers.mayBeWritable(follower));
     }
 
     private boolean isClaimStalled(Replica claimant) {
@@ -119,7 +132,7 @@ final class ResealPolicy {
         boolean isWritable = peers.mayBeWritable(context.self());
         boolean isSettled =
                 peers.isViewStable() && epochTicks >= context.options().getRebalanceTicks();
-        boolean isSlow = peers.isSlow(context.self());
+        boolean isSlow = peers.hasSlowDisk(context.self());
         if (isWritable && !isSlow && !isSettled && peers.isSpreadOverZones(record)) {
             return null;
         }

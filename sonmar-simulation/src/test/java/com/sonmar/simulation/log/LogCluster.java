@@ -229,6 +229,14 @@ public final class LogCluster {
             process.pause(duration);
         }
 
+        /** Lets the process run for {@code runTime} of each {@code period}, as a CPU quota does. */
+        void throttleProcess(Duration period, Duration runTime, Duration duration) {
+            SimulatedProcess throttledProcess = process;
+            for (long index = 0; index < duration.dividedBy(period); index++) {
+                scheduler.schedule(period.multipliedBy(index), () -> throttledProcess.pause(period.minus(runTime)));
+            }
+        }
+
         void setMaxDiskDelay(Duration delay) {
             maxDiskDelay = delay;
             maxReadDelay = delay;

@@ -60,10 +60,16 @@ public final class LogFaultInjector {
         for (int count = 0; count < 3; count++) {
             faults.addAll(List.of(
                     this::blockRandomConnections,
+                    this::throttleHost,
                     host -> cluster.network.cutLink(host.name, SimulatedEpochStore.HOST, MAX_FAULT_DURATION),
                     this::stopHostBesideFullDisk,
                     this::corruptUnreplicatedEntries));
         }
+    }
+
+    private void throttleHost(LogHost host) {
+        Duration period = Duration.ofMillis(scheduler.random.nextInt(50, 900));
+        host.throttleProcess(period, period.dividedBy(20), MAX_FAULT_DURATION);
     }
 
     private void blockRandomConnections(LogHost host) {
