@@ -43,6 +43,9 @@ public final class WriteAheadLog {
     /** How long a disk counts as slow after a backlog, so that leadership does not move back and forth. */
     private static final Duration SLOW_PERIOD = Duration.ofSeconds(10);
 
+    /** A batch that takes this long is logged. */
+    private static final Duration LOGGED_BATCH_DURATION = Duration.ofMillis(100);
+
     /** Receives the intact entries that were on the disk at start. */
     public interface ReplayVisitor {
         void visitEntry(EntryKey key, byte[] entry, EntryLocation location);
@@ -272,6 +275,13 @@ public final class WriteAheadLog {
     }
 
     private void onBatchDurable(Segment segment, List<EntryLocation> locations) {
+        if (loop.hasElapsed(batchStartNanos, LOGGED_BATCH_DURATION)) {
+            LOGGER.info(
+                    "writing and syncing {} bytes of {} took {} ms",
+                    locations.stream().mapToLong(EntryLocation::entryBytes).sum(),
+                    segment.fileName,
+                    Duration.ofNanos(loop.getNanos() - batchStartNanos).toMillis());
+        }
         hasWriteFailure = false;
         SummaryBuilder summary = requireNonNull(pendingSummaries.get(segment.id));
         for (EntryLocation location : locations) {
