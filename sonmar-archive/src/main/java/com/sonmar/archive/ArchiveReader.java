@@ -206,6 +206,15 @@ public final class ArchiveReader {
         return new RowGroupSize(pageBytes, decodedBytes);
     }
 
+    /** Returns bounds of a row group's values of {@code column}, which is held as an integer and has no nulls. */
+    public IntegerRange getColumnRange(TableDefinition table, ArchiveFile file, RowGroup rowGroup, int column) {
+        ParquetFooter footer = loadFooter(file);
+        Column stored = table.columns().get(column);
+        ChunkMetadata chunk = footer.rowGroups().get(rowGroup.index()).chunks().get(footer.findColumn(stored.id()));
+        return new IntegerRange((Long) ParquetTypes.decodeBound(stored.type(), requireNonNull(chunk.min())), (Long)
+                ParquetTypes.decodeBound(stored.type(), requireNonNull(chunk.max())));
+    }
+
     /** Returns the file row numbers that the snapshot deletes. The bitmap is shared, so nobody changes it. */
     public RoaringBitmap loadDeletedRows(ArchiveFile file) {
         DeletionVector location = file.deletionVector();

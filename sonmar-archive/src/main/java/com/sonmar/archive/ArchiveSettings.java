@@ -35,8 +35,21 @@ public final class ArchiveSettings {
             "archive.disk-cache-size",
             "2GiB",
             "Space in a worker's data directory for the Parquet column chunks that it has downloaded.");
+    public static final Setting<Long> KEY_INDEX_SIZE = Setting.ofByteSize(
+            "archive.key-index-size",
+            "8GiB",
+            "Off-heap memory and spill files of a worker or tiering node for the indexes of archived primary keys. Beyond it, indexes are evicted and built again on demand.");
+
     public static final List<Setting<?>> ALL = List.of(
-            ENDPOINTS, BUCKET, REGION, ACCESS_KEY, SECRET_KEY, REQUEST_TIMEOUT, HEAP_CACHE_FRACTION, DISK_CACHE_SIZE);
+            ENDPOINTS,
+            BUCKET,
+            REGION,
+            ACCESS_KEY,
+            SECRET_KEY,
+            REQUEST_TIMEOUT,
+            HEAP_CACHE_FRACTION,
+            DISK_CACHE_SIZE,
+            KEY_INDEX_SIZE);
 
     private ArchiveSettings() {}
 

@@ -141,6 +141,9 @@ public final class DataFileWriter {
         uploads.clear();
         flushCount++;
         List<FilePlan> plans = planFiles();
+        if (StoredColumns.hasIntegerKey(table)) {
+            sortRowGroupsByKey(plans);
+        }
         ArrayPool rowGroupArrays = ArrayPool.createAllocating();
         ArrayPool encoderArrays = ArrayPool.createAllocating();
         for (int column = 0; column < columns.size(); column++) {
@@ -171,6 +174,23 @@ public final class DataFileWriter {
                         : RadixSorter.sortRows((LongVector) buffer.readColumn(sortColumn)),
                 null,
                 variableBytesByRow));
+    }
+
+    /**
+     * Orders the rows within each row group by key, so that a key index needs no row numbers. The row groups
+     * keep their rows, and so their bounds of time.
+     */
+    private void sortRowGroupsByKey(List<FilePlan> plans) {
+        for (int column : table.primaryKey().reversed()) {
+            LongVector values = (LongVector) buffer.readColumn(column);
+            for (FilePlan plan : plans) {
+                for (RowGroupPlan rowGroup : plan.rowGroups()) {
+                    int[] rows = rowGroup.rows().clone();
+                    int[] order = RadixSorter.sortRows(values.select(rows, rows.length));
+                    Arrays.setAll(rowGroup.rows(), index -> rows[order[index]]);
+                }
+            }
+        }
     }
 
     /** The last column, the row identities, is stored only for imported rows. */

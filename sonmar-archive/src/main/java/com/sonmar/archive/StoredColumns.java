@@ -63,6 +63,14 @@ public final class StoredColumns {
                 : Interval.MICROS_PER_DAY;
     }
 
+    /** Returns whether the primary key is one or two columns that are held as integers. */
+    public static boolean hasIntegerKey(TableDefinition table) {
+        return table.isKeyed()
+                && table.primaryKey().size() <= 2
+                && table.primaryKey().stream()
+                        .allMatch(column -> table.getColumnType(column).getRepresentation() == Representation.LONG);
+    }
+
     /** Returns the column that orders rows and files: the time column, or else the first key column if it holds integers. */
     static @Nullable Integer findSortColumn(TableDefinition table) {
         return Iterables.getFirst(listBoundedColumns(table), null);

@@ -130,7 +130,7 @@ public final class TableFixture implements AutoCloseable {
                 "http://127.0.0.1:" + objectServer.getAddress().getPort()))));
         SpillableMemory memory = new SpillableMemory(offHeapBytes, directory);
         ArchiveReader reader = new ArchiveReader(archive.getStore(), 0.01);
-        KeyLocator locator = new KeyLocator(reader, memory);
+        KeyLocator locator = new KeyLocator(reader, memory, Settings.DEFAULTS);
         tails = new TailStore(log, archive, memory);
         columnCache = new ColumnCache(reader, Settings.DEFAULTS, directory);
         context = new StoreContext(

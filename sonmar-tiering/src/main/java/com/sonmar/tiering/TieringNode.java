@@ -101,7 +101,7 @@ public final class TieringNode implements RoleService {
                 archive,
                 reader,
                 memory,
-                new KeyLocator(reader, memory),
+                new KeyLocator(reader, memory, settings),
                 new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
                 new IdleTableDetector(log, archive),
                 new RecentValue<>(

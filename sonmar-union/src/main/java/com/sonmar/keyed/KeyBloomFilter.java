@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /** An off-heap Bloom filter of keys, which reads one word for each test and admits about 0.5% of absent keys. */
-public final class KeyBloomFilter {
+public final class KeyBloomFilter implements KeyIndex {
     private static final int KEYS_PER_WORD = 4;
 
     private final MemorySegment words;
@@ -22,7 +22,7 @@ public final class KeyBloomFilter {
         }
     }
 
-    void addHash(long hash) {
+    private void addHash(long hash) {
         words.setAtIndex(
                 ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
     }
@@ -40,7 +40,7 @@ public final class KeyBloomFilter {
         batch.count = count;
     }
 
-    void prefetchWords(ProbeBatch batch) {
+    private void prefetchWords(ProbeBatch batch) {
         for (int probe = 0; probe < batch.count; probe++) {
             batch.loadedValues[probe] = getWord(batch.hashes[probe]);
         }
@@ -58,6 +58,11 @@ public final class KeyBloomFilter {
             }
         }
         return false;
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return words.byteSize();
     }
 
     private long getWord(long hash) {

@@ -2,6 +2,7 @@ package com.sonmar.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.archive.StoredColumns;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.LongVector;
@@ -9,7 +10,6 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.Representation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
@@ -30,9 +30,7 @@ public record KeyDigests(long[] first, long @Nullable [] second, int size) {
 
     /** Returns whether the key columns of {@code table} are their own digests. */
     public static boolean isIdentity(TableDefinition table) {
-        return table.primaryKey().size() <= 2
-                && table.primaryKey().stream()
-                        .allMatch(column -> table.getColumnType(column).getRepresentation() == Representation.LONG);
+        return !table.isKeyed() || StoredColumns.hasIntegerKey(table);
     }
 
     /** Returns the primary keys within {@code bounds}, or null unless they are a short list. */

@@ -3,10 +3,9 @@ package com.sonmar.keyed;
 import com.sonmar.common.memory.SpillableMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
- * For each row of a tail chunk or an archive file, the log position of the first change that replaced or deleted it. A
+ * For each row of a tail chunk, the log position of the first change that replaced or deleted it. A
  * row is visible at a cut unless its mark is before the cut's end position, so one set of marks serves every cut.
  *
  * <p>One thread writes at a time. A reader sees the marks of every position that was published to it.
@@ -19,7 +18,6 @@ public final class SupersessionMarks {
     private final MemorySegment markedBits;
 
     private long firstPosition = Long.MAX_VALUE;
-    private long lastPosition = -1;
 
     public SupersessionMarks(long rowCount, SpillableMemory memory) {
         marks = memory.allocate(rowCount * Long.BYTES);
@@ -32,7 +30,6 @@ public final class SupersessionMarks {
             marks.setAtIndex(ValueLayout.JAVA_LONG, row, Long.MAX_VALUE - position);
             markedBits.setAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE, getMarkedBits(row) | 1L << row);
             firstPosition = Math.min(firstPosition, position);
-            lastPosition = Math.max(lastPosition, position);
         }
     }
 
@@ -51,23 +48,6 @@ public final class SupersessionMarks {
             visibleCount += getPosition(firstRow + row) >= endPosition ? 1 : 0;
         }
         return visibleCount;
-    }
-
-    /** Returns the rows whose mark is from {@code startPosition} to {@code endPosition}, exclusive. */
-    public RoaringBitmap findRows(long startPosition, long endPosition) {
-        RoaringBitmap rows = new RoaringBitmap();
-        long rowCount =
-                firstPosition < endPosition && lastPosition >= startPosition ? marks.byteSize() / Long.BYTES : 0;
-        for (int wordRow = 0; wordRow < rowCount; wordRow += Long.SIZE) {
-            for (long bits = getMarkedBits(wordRow); bits != 0; bits &= bits - 1) {
-                int row = wordRow + Long.numberOfTrailingZeros(bits);
-                long position = getPosition(row);
-                if (position >= startPosition && position < endPosition) {
-                    rows.add(row);
-                }
-            }
-        }
-        return rows;
     }
 
     /** Returns the word that has the bit of {@code row}. */

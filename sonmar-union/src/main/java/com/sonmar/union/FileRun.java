@@ -12,7 +12,6 @@ import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.HiddenRows;
-import com.sonmar.keyed.SupersessionMarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param bounds a block of rows that is outside one of them is skipped
  * @param keyRows if not null, the only rows that the scan needs; none of them is deleted or superseded
  * @param deletedRows the snapshot's deletion vector
- * @param marks the changes beyond the snapshot; those before {@code endPosition} apply
+ * @param supersededRows those that the changes from the snapshot to the cut supersede
  */
 record FileRun(
         ColumnCache cache,
@@ -37,8 +36,7 @@ record FileRun(
         List<LongBounds> bounds,
         @Nullable RoaringBitmap keyRows,
         RoaringBitmap deletedRows,
-        @Nullable SupersessionMarks marks,
-        long endPosition)
+        RoaringBitmap supersededRows)
         implements RowRun {
     /** A block of wider rows is passed on in several batches. */
     private static final long MAX_BATCH_BYTES = 4 << 20;
@@ -128,14 +126,13 @@ record FileRun(
                     .toArray();
             return new EncodedBatch(columns, rows, rows.length);
         }
-        if (marks == null && !deletedRows.intersects(firstRow, (long) firstRow + rowCount)) {
+        if (!deletedRows.intersects(firstRow, (long) firstRow + rowCount)
+                && !supersededRows.intersects(firstRow, (long) firstRow + rowCount)) {
             return new EncodedBatch(columns, null, rowCount);
         }
         HiddenRows hiddenRows = new HiddenRows(firstRow, rowCount);
         hiddenRows.addDeletedRows(deletedRows);
-        if (marks != null) {
-            hiddenRows.addSupersededRows(marks, endPosition);
-        }
+        hiddenRows.addDeletedRows(supersededRows);
         return hiddenRows.selectVisibleRows(columns);
     }
 }

@@ -9,7 +9,6 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyLocator;
-import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
@@ -51,17 +50,16 @@ public final class SplitReader {
         List<RowGroup> rowGroups = reader.listRowGroups(definition, file, bounds);
         RoaringBitmap deletedRows = reader.loadDeletedRows(file);
         KeyDigests keys = rowGroups.isEmpty() ? null : KeyDigests.listPoints(definition, bounds);
-        SupersessionMarks marks = changes == null || keys != null || rowGroups.isEmpty() || changes.isEmpty()
-                ? null
-                : locator.getMarks(definition, file, changes);
-        long endPosition = changes == null ? 0 : changes.getEndPosition();
+        RoaringBitmap supersededRows = changes == null || keys != null || rowGroups.isEmpty() || changes.isEmpty()
+                ? new RoaringBitmap()
+                : locator.findSupersededRows(definition, file, changes);
         List<LongBounds> blockBounds = LongBounds.listColumns(definition, bounds);
         RoaringBitmap keyRows = keys == null ? null : findLiveRows(definition, file, keys, deletedRows, changes);
         List<RowRun> runs = rowGroups.stream()
                 .filter(rowGroup -> keyRows == null
                         || keyRows.intersects(rowGroup.firstRow(), (long) rowGroup.firstRow() + rowGroup.rowCount()))
                 .<RowRun>map(rowGroup -> new FileRun(
-                        cache, definition, file, rowGroup, blockBounds, keyRows, deletedRows, marks, endPosition))
+                        cache, definition, file, rowGroup, blockBounds, keyRows, deletedRows, supersededRows))
                 .toList();
         return new OpenSplit(
                 runs,
@@ -69,7 +67,7 @@ public final class SplitReader {
                         file.path(), deletedRows.getLongCardinality(), changes == null ? null : changes.getRange()));
     }
 
-    /** Searches the tail for each key that the file has, because the file's marks would first need all of the tail's keys. */
+    /** Searches the tail for each key that the file has, because its superseded rows would first need all of the tail's keys. */
     private RoaringBitmap findLiveRows(
             TableDefinition table,
             ArchiveFile file,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -23,13 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the structures that find primary keys with a map, for each width of digest. */
@@ -68,17 +69,23 @@ class KeyIndexTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void fileIndexFindsExactlyItsKeys(int columnCount) {
+    @CsvSource({"1, false", "1, true", "2, true", "3, true"})
+    void rowGroupKeysFindExactlyTheirRows(int columnCount, boolean isShuffled) {
+        List<Long> ids = new ArrayList<>(
+                LongStream.range(0, KEY_COUNT).map(id -> 2 * id).boxed().toList());
+        if (isShuffled) {
+            Collections.shuffle(ids, random);
+        }
+        RowGroupKeys index = new RowGroupKeys(createKeys(columnCount, Longs.toArray(ids)), memory);
         KeyDigests keys =
                 createKeys(columnCount, LongStream.range(0, 2 * KEY_COUNT).toArray());
-        FileKeyIndex index = new FileKeyIndex(defineTable(columnCount), KEY_COUNT, memory);
-        IntStream.range(0, KEY_COUNT).forEach(row -> index.addKey(keys, 2 * row, row));
 
-        for (int id = 0; id < keys.size(); id++) {
-            assertThat(index.findRow(keys, id)).isEqualTo(id % 2 == 0 ? id / 2 : FileKeyIndex.ABSENT);
+        for (int id = 0; id < keys.size(); id += 2) {
+            assertThat(ids.get(index.findRow(keys, id))).isEqualTo(id);
+            assertThat(index.findRow(keys, id + 1)).isEqualTo(RowGroupKeys.ABSENT);
         }
-        assertThatThrownBy(() -> index.addKey(keys, 4, 9)).hasMessageContaining("rows 2 and 9");
+        assertThatThrownBy(() -> new RowGroupKeys(createKeys(columnCount, new long[] {1, 2, 2}), memory))
+                .hasMessageContaining("same key");
     }
 
     @ParameterizedTest
@@ -99,20 +106,27 @@ class KeyIndexTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void batchedProbesMatchExactlyTheKeysOfAFile(int columnCount) {
-        long[] fileIds =
-                random.longs(-KEY_COUNT, KEY_COUNT).distinct().limit(KEY_COUNT).toArray();
-        long[] probedIds = LongStream.range(-2 * KEY_COUNT, 2 * KEY_COUNT).toArray();
-        FileSupersession file = new FileSupersession(defineTable(columnCount), KEY_COUNT, memory);
-        file.addKeys(createKeys(columnCount, fileIds), 0);
-        Map<Integer, Long> idsByRow = new TreeMap<>();
-
-        file.matchKeys(
-                createKeys(columnCount, probedIds),
-                (index, row) -> assertThat(idsByRow.put(row, probedIds[index])).isNull());
-
-        assertThat(Longs.toArray(idsByRow.values())).isEqualTo(fileIds);
+    @ValueSource(ints = {0, 1, 4, 9, 20, 45, 63, 64})
+    void sortedLongsFindTheLowestIndexOfAValue(int valueBits) {
+        for (int size : new int[] {1, 2, 255, 256, 257, 512, 3000}) {
+            long[] values = random.longs(size)
+                    .map(value -> valueBits == 0 ? 7 : value >> (Long.SIZE - valueBits))
+                    .map(value ->
+                            random.nextInt(400) == 0 ? random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE : value)
+                    .sorted()
+                    .toArray();
+            SortedLongs sorted = new SortedLongs(values, memory);
+            LongStream.of(values)
+                    .flatMap(value -> LongStream.of(
+                            value - 1, value, value + 1, value ^ random.nextLong() >>> random.nextInt(64)))
+                    .forEach(value -> {
+                        int lowerCount = BinarySearch.findPartitionPoint(0, size, index -> values[index] < value);
+                        assertThat(sorted.findValue(value))
+                                .isEqualTo(lowerCount < size && values[lowerCount] == value ? lowerCount : ~lowerCount);
+                        assertThat(sorted.countValuesUpTo(value))
+                                .isEqualTo(BinarySearch.findPartitionPoint(0, size, index -> values[index] <= value));
+                    });
+        }
     }
 
     @Test

@@ -35,10 +35,6 @@ class SupersessionMarksTest {
 
             assertThat(marks.retainVisible(FIRST_ROW, rows, rows.length, end)).isEqualTo(visibleRows.length);
             assertThat(rows).startsWith(visibleRows);
-            assertThat(marks.findRows(end - 3, end).toArray())
-                    .isEqualTo(IntStream.range(0, ROW_COUNT)
-                            .filter(row -> expected[row] >= end - 3 && expected[row] < end)
-                            .toArray());
         });
     }
 }

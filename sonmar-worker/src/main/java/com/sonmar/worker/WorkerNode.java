@@ -121,7 +121,7 @@ public final class WorkerNode implements RoleService {
         ArchiveReader archiveReader =
                 new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
-        KeyLocator locator = new KeyLocator(archiveReader, memory);
+        KeyLocator locator = new KeyLocator(archiveReader, memory, settings);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
 
         resources = new ScanResources(

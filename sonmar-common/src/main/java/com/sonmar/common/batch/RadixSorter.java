@@ -1,5 +1,7 @@
 package com.sonmar.common.batch;
 
+import java.util.List;
+
 /** Sorts rows by a 64-bit key, with a stable radix sort over only the bits in which the keys differ. */
 public final class RadixSorter {
     private static final int DIGIT_BITS = 11;
@@ -42,6 +44,19 @@ public final class RadixSorter {
             scratch = sortElements(scratch, rowBits, Math.min(Long.SIZE, rowBits + keyBits - keyShift));
             for (int i = 0; i < count; i++) {
                 order[i] = (int) (scratch[i] & ~(-1L << rowBits));
+            }
+        }
+        return order;
+    }
+
+    /** Returns the row indexes in lexicographic order of {@code columns}, which have no nulls. */
+    public static int[] sortRows(List<LongVector> columns) {
+        int[] order = sortRows(columns.getLast());
+        for (LongVector column : columns.subList(0, columns.size() - 1).reversed()) {
+            int[] previousOrder = order;
+            order = sortRows(column.select(previousOrder, previousOrder.length));
+            for (int i = 0; i < order.length; i++) {
+                order[i] = previousOrder[order[i]];
             }
         }
         return order;

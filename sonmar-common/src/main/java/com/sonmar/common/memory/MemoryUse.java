@@ -17,6 +17,7 @@ public enum MemoryUse {
     LOG_ENTRIES("large log entries", 0.125, Duration.ofMinutes(2)),
     ROW_GROUPS("large row groups", 0.125, 0.6, Duration.ofMinutes(10)),
     MANIFESTS("manifest rewrites", 0.25, Duration.ofMinutes(10)),
+    KEY_INDEXES("key index builds", 0.05, Duration.ofMinutes(10)),
     JSONB("jsonb values", 0.0625, Duration.ZERO),
 
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.

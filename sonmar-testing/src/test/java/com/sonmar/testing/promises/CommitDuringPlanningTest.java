@@ -142,7 +142,8 @@ class CommitDuringPlanningTest {
         TailStore tails = new TailStore(database.log, database.archive, memory);
         ArchiveReader archiveReader = new ArchiveReader(database.archive.getStore(), 0);
         ColumnCache cache = new ColumnCache(archiveReader, Settings.DEFAULTS, spillDirectory);
-        SplitReader reader = new SplitReader(tails, archiveReader, cache, new KeyLocator(archiveReader, memory));
+        SplitReader reader =
+                new SplitReader(tails, archiveReader, cache, new KeyLocator(archiveReader, memory, Settings.DEFAULTS));
         Set<String> steps = new HashSet<>();
         try (cache;
                 Coordinator coordinator =

@@ -6,7 +6,6 @@ import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The workers' memory and disk space for a few new keys must not grow with the archive. */
 class KeyIndexSizeTest {
@@ -15,9 +14,6 @@ class KeyIndexSizeTest {
     private static final int MAX_BYTES_PER_ARCHIVED_ROW = 8;
 
     @Test
-    @ExpectedToFail(
-            value = "a worker indexes every key of each file that it scans",
-            withExceptions = AssertionError.class)
     void randomKeysNeedNoIndexOfTheArchive() throws Exception {
         String insert =
                 "INSERT INTO orders SELECT id::bigint * 2654435761 %% 4294967296 FROM generate_series(%d, %d) AS id";

@@ -1,0 +1,71 @@
+package com.sonmar.keyed;
+
+import com.sonmar.common.memory.SpillableMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
+/** Builds an off-heap array of 64-bit words that has fields of any width, and reads such fields. */
+final class BitWords {
+    private long[] words;
+    private int wordCount;
+
+    /** Starts with {@code headerWordCount} words for {@link #setWord}. */
+    BitWords(int headerWordCount) {
+        words = new long[headerWordCount + 1];
+        wordCount = headerWordCount;
+    }
+
+    static long getWord(MemorySegment words, long index) {
+        return words.getAtIndex(ValueLayout.JAVA_LONG, index);
+    }
+
+    /** Returns element {@code index} of the fields of {@code width} bits that start at {@code firstWord}. */
+    static long getField(MemorySegment words, long firstWord, int width, int index) {
+        if (width == 0) {
+            return 0;
+        }
+        int bit = index * width;
+        long word = firstWord + (bit >>> 6);
+        return (getWord(words, word) >>> bit | getWord(words, word + 1) << 1 << ~bit) & -1L >>> -width;
+    }
+
+    static int countBits(long unsignedValue) {
+        return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
+    }
+
+    void setWord(int index, long value) {
+        words[index] = value;
+    }
+
+    void setBit(int firstWord, int bit) {
+        words[firstWord + (bit >>> 6)] |= 1L << bit;
+    }
+
+    /** Appends zeroed words for {@code bitCount} bits, and returns the index of the first. */
+    int appendZeros(int bitCount) {
+        int firstWord = wordCount;
+        wordCount += Math.ceilDiv(bitCount, Long.SIZE);
+        if (wordCount >= words.length) {
+            words = Arrays.copyOf(words, 2 * wordCount);
+        }
+        return firstWord;
+    }
+
+    /** Appends the low {@code width} bits of the difference of each value from {@code base}, and returns the index of the first word. */
+    int appendFields(long[] values, int start, int end, long base, int width) {
+        int firstWord = appendZeros((end - start) * width);
+        for (int index = start, bit = 0; index < end && width > 0; index++, bit += width) {
+            long field = (values[index] - base) & -1L >>> -width;
+            words[firstWord + (bit >>> 6)] |= field << bit;
+            words[firstWord + (bit >>> 6) + 1] |= field >>> 1 >>> ~bit;
+        }
+        return firstWord;
+    }
+
+    /** The result has one more word, which {@link #getField} may load. */
+    MemorySegment copyWords(SpillableMemory memory) {
+        long byteCount = (wordCount + 1L) * Long.BYTES;
+        return memory.allocate(byteCount).copyFrom(MemorySegment.ofArray(words).asSlice(0, byteCount));
+    }
+}
