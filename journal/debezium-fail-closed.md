@@ -39,7 +39,7 @@ is idempotent, and too early is harmless: a late read writes its row again.
 - **Between a read and a change, the later one must win.** The stream has every change after a blocking or incremental snapshot's position, so the change is always safe. That removed the need for clocks there.
 - **A table that passes the check is right.** A tester, which is a model, replaced a table, dropped a partition, and rewrote a column. None has an event, and each state passed by itself. The progress now has the
   table's identity, and each check compares it with the last. A new `relfilenode` alone would also stop a source at `VACUUM FULL`, so a column counts as rewritten only if its definition changed too.
-  That still stops at a widening from `integer` to `bigint`, because the catalog does not keep `USING`. An attached partition resembles a new one, and a truncated one a vacuumed one.
+  That still stops at a widening from `integer` to `bigint`, because the catalog does not keep `USING`. [Partitions](bugs/debezium-partition-rows-without-events.md) need further queries.
 
 ## Rejected
 

@@ -45,11 +45,13 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
     /** One statement, so that its rows are of one state of the catalog. */
     private static final String IDENTITY_QUERY = """
             SELECT c.oid::bigint AS id, c.relfilenode::bigint AS file_node, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod) AS type,
-              a.xmin::text::bigint AS version,
+              a.xmin::text::bigint AS version, i.xmin::text::bigint AS attach_version,
+              txid_snapshot_xmin(txid_current_snapshot()) AS oldest_transaction_id,
               EXISTS (SELECT FROM pg_attribute m WHERE m.attname = a.attname AND m.atthasmissing
                 AND m.attrelid IN (SELECT c.oid UNION SELECT relid FROM pg_partition_tree(c.oid))) AS has_missing_value
             FROM pg_class root JOIN pg_namespace n ON n.oid = root.relnamespace
               JOIN pg_class c ON c.oid IN (SELECT root.oid UNION SELECT relid FROM pg_partition_tree(root.oid))
+              LEFT JOIN pg_inherits i ON i.inhrelid = c.oid AND c.oid <> root.oid
               LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND c.oid = root.oid AND a.attnum > 0 AND NOT a.attisdropped
             WHERE n.nspname || '.' || root.relname = ? ORDER BY a.attnum""";
 
@@ -86,11 +88,17 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
 
     TableIdentity readIdentity() throws SQLException {
         Map<Long, Long> fileNodes = new HashMap<>();
+        Map<Long, Long> attachVersions = new HashMap<>();
+        long oldestTransactionId = 0;
         List<TableIdentity.SourceColumn> columns = new ArrayList<>();
         try (PreparedStatement query = prepareQuery(IDENTITY_QUERY, tableName);
                 ResultSet rows = query.executeQuery()) {
             while (rows.next()) {
                 fileNodes.put(rows.getLong("id"), rows.getLong("file_node"));
+                if (rows.getObject("attach_version") instanceof Long attachVersion) {
+                    attachVersions.put(rows.getLong("id"), attachVersion);
+                    oldestTransactionId = rows.getLong("oldest_transaction_id");
+                }
                 if (rows.getString("attname") instanceof String name) {
                     columns.add(new TableIdentity.SourceColumn(
                             rows.getInt("attnum"),
@@ -102,7 +110,7 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
                 }
             }
         }
-        return new TableIdentity(fileNodes, columns);
+        return new TableIdentity(fileNodes, columns, attachVersions, oldestTransactionId);
     }
 
     /** Returns whether an update can omit a column of {@code target} because it is large and unchanged. */

@@ -10,8 +10,14 @@ import java.util.function.Predicate;
  *
  * @param fileNodesByRelation the {@code relfilenode} of the table and of each partition, by OID
  * @param columns all of the table's
+ * @param attachVersionsByPartition the transaction that made each partition a part of the table, by OID
+ * @param oldestTransactionId every earlier transaction had ended; 0 for a table without partitions
  */
-public record TableIdentity(Map<Long, Long> fileNodesByRelation, List<SourceColumn> columns) {
+public record TableIdentity(
+        Map<Long, Long> fileNodesByRelation,
+        List<SourceColumn> columns,
+        Map<Long, Long> attachVersionsByPartition,
+        long oldestTransactionId) {
     /**
      * @param number its {@code attnum}
      * @param version the transaction that last changed its definition
@@ -35,12 +41,15 @@ public record TableIdentity(Map<Long, Long> fileNodesByRelation, List<SourceColu
                                 previous.findColumn(old -> old.number() == column.number())
                                         .map(SourceColumn::isBackfilled)
                                         .orElse(column.hasMissingValue() || isRewrittenSince(previous))))
-                        .toList());
+                        .toList(),
+                attachVersionsByPartition,
+                oldestTransactionId);
     }
 
     /** Describes what has changed rows since {@code previous}, in the columns whose names {@code isCopied} accepts. */
     Optional<String> findRowChange(TableIdentity previous, Predicate<String> isCopied) {
-        if (!fileNodesByRelation.keySet().containsAll(previous.fileNodesByRelation.keySet())) {
+        if (!fileNodesByRelation.keySet().containsAll(previous.fileNodesByRelation.keySet())
+                || !attachVersionsByPartition.entrySet().containsAll(previous.attachVersionsByPartition.entrySet())) {
             return Optional.of("the source table was replaced, or a partition of it was removed");
         }
         return columns.stream()

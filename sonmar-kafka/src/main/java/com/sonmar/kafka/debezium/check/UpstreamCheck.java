@@ -53,13 +53,7 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
             problems.add(
                     "set option source_table, because the topic's name does not start with the connector's topic.prefix");
         } else {
-            identity = checkTable(connector, tableName, table, problems);
-        }
-        if (identity != null && previous != null) {
-            DebeziumEvents events = new DebeziumEvents(table);
-            identity = identity.inheritBackfills(previous);
-            identity.findRowChange(previous, name -> events.findColumn(name) != null)
-                    .ifPresent(problems::add);
+            identity = checkTable(connector, tableName, table, previous, problems);
         }
         return new Result(
                 problems.isEmpty()
@@ -102,12 +96,26 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
     }
 
     private TableIdentity checkTable(
-            ConnectorConfig connector, String tableName, TableDefinition table, List<String> problems) {
+            ConnectorConfig connector,
+            String tableName,
+            TableDefinition table,
+            @Nullable TableIdentity previous,
+            List<String> problems) {
         String url = options.findValue("database_url").orElseThrow();
         try (Connection connection = openConnection()) {
             SourceTableCheck check = new SourceTableCheck(connection, connector, tableName);
             problems.addAll(check.listProblems(table));
-            return check.readIdentity();
+            TableIdentity identity = check.readIdentity();
+            if (previous != null) {
+                DebeziumEvents events = new DebeziumEvents(table);
+                identity = identity.inheritBackfills(previous);
+                Optional<String> change = identity.findRowChange(previous, name -> events.findColumn(name) != null);
+                (change.isPresent()
+                                ? change
+                                : new PartitionCheck(connection, tableName).findRowChange(previous, identity))
+                        .ifPresent(problems::add);
+            }
+            return identity;
         } catch (SQLException e) {
             throw SqlState.SYSTEM_ERROR.toException("cannot read the catalog of %s: %s", url, e.getMessage());
         }

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks tables of a real PostgreSQL, and the settings that a mock of Kafka Connect's REST API returns. */
 class UpstreamCheckTest {
@@ -168,18 +167,32 @@ class UpstreamCheckTest {
             VACUUM FULL parts                                                   | ``
             """)
     void ddlThatChangesCopiedRowsIsDetected(String sql, String expectedProblem) throws Exception {
-        String problems = findProblemsAfter(sql);
+        String problems = findProblemsAfter("", sql);
         assertThat(problems).contains(expectedProblem);
         assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
     }
 
-    @Test
-    @ExpectedToFail(value = "the catalog is that of a new partition", withExceptions = AssertionError.class)
-    void anAttachedPartitionWithRowsIsDetected() throws Exception {
-        assertThat(
-                        findProblemsAfter(
-                                "CREATE TABLE later (LIKE parts); INSERT INTO later VALUES (10); ALTER TABLE parts ATTACH PARTITION later DEFAULT"))
-                .isNotEmpty();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            CREATE TABLE later (LIKE parts); INSERT INTO later VALUES (30); ALTER TABLE parts ATTACH PARTITION later DEFAULT | later was attached
+            ALTER TABLE parts ATTACH PARTITION loaded DEFAULT                                      | loaded was attached
+            CREATE TABLE later (LIKE parts) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF later DEFAULT; INSERT INTO later VALUES (30); ALTER TABLE parts ATTACH PARTITION later DEFAULT | later was attached
+            ALTER TABLE parts DETACH PARTITION second; UPDATE second SET note = 1; ALTER TABLE parts ATTACH PARTITION second DEFAULT | partition of it was removed
+            TRUNCATE second                                                                        | second was truncated
+            TRUNCATE second; INSERT INTO parts VALUES (11)                                         | second was truncated
+            TRUNCATE second; ALTER TABLE parts ALTER other TYPE bigint                             | was truncated
+            CREATE TABLE later (LIKE parts); ALTER TABLE parts ATTACH PARTITION later DEFAULT      | ``
+            CREATE TABLE later PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (30)           | ``
+            TRUNCATE parts; INSERT INTO parts VALUES (2)                                           | ``
+            VACUUM FULL second                                                                     | ``
+            VACUUM FULL parts                                                                      | ``
+            """)
+    void aPartitionThatGainsOrLosesRowsWithoutEventsIsDetected(String sql, String expectedProblem) throws Exception {
+        String problems = findProblemsAfter("""
+                CREATE TABLE second PARTITION OF parts FOR VALUES FROM (10) TO (20); INSERT INTO parts VALUES (1), (10), (11);
+                CREATE TABLE loaded (LIKE parts); INSERT INTO loaded VALUES (30)""", sql);
+        assertThat(problems).contains(expectedProblem);
+        assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
     }
 
     @Test
@@ -194,11 +207,12 @@ class UpstreamCheckTest {
         assertThat(check.inspectSource(TABLE, result.identity()).problems()).contains("\"note\"", "default");
     }
 
-    private static String findProblemsAfter(String sql) throws SQLException {
+    private static String findProblemsAfter(String setupSql, String sql) throws SQLException {
         executeSql("""
                 CREATE TABLE parts (id bigint PRIMARY KEY, note integer, other integer) PARTITION BY RANGE (id);
                 CREATE TABLE part PARTITION OF parts FOR VALUES FROM (0) TO (10);
                 ALTER PUBLICATION dbz_publication SET TABLE parts; ALTER PUBLICATION dbz_publication SET (publish_via_partition_root = true)""");
+        executeSql(setupSql);
         UpstreamCheck check = createCheck(Map.of("source_table", "public.parts"));
         TableIdentity identity = check.checkSource(TABLE);
         executeSql(sql);

@@ -1,0 +1,10 @@
+# A Debezium copy missed the rows of an attached or truncated partition
+
+- **Found by:** a review of the check, by a model.
+- **How it showed:** After `ATTACH PARTITION` with rows, or `TRUNCATE` of one partition, the source continued with a different copy.
+- **Cause:** Neither has an event. The check compared only OIDs and file nodes, in which an attached partition resembles a new one, and a truncated one a vacuumed one.
+- **Fix:** A new or rewritten partition stops the source unless the database proves it harmless. A new one is harmless if it has no pages, or if a column's catalog row still has the `xmin` and `cmin` of the
+  table's creation, since `ATTACH` updates them all. A rewritten one is harmless if it has a row older than the previous check. A detach and a second attach change the `xmin` in `pg_inherits`.
+- **Rejected:** Comparing the rows' `xmin` with that of the attach, because a transaction with a later ID can load the table first. Comparing all keys, which is exact but reads the whole table.
+- **Cost:** Three harmless cases need a reload: an empty table that is attached and written before the next check, `VACUUM FULL` of an empty partition, and an `ALTER TABLE` that rewrites several partitions.
+- **Test:** `UpstreamCheckTest.aPartitionThatGainsOrLosesRowsWithoutEventsIsDetected`.
