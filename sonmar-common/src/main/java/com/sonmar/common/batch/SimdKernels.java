@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -33,6 +34,12 @@ public final class SimdKernels {
     private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 256 : Integer.MAX_VALUE;
 
     private static final int[] LANE_INDEXES = IntStream.range(0, INTS.length()).toArray();
+
+    /** For each byte value, 8 elements that start with the indexes of its set bits. */
+    private static final int[] SET_BIT_INDEXES = IntStream.range(0, 1 << Byte.SIZE)
+            .flatMap(bits -> Arrays.stream(
+                    Arrays.copyOf(BitSet.valueOf(new long[] {bits}).stream().toArray(), Byte.SIZE)))
+            .toArray();
 
     private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (Long.SIZE + 1)];
     private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
@@ -151,6 +158,27 @@ public final class SimdKernels {
             selectedCount += flags[i] == value ? 1 : 0;
         }
         return selectedCount;
+    }
+
+    /** Writes the indexes of the set bits of the first {@code wordCount} words, and returns their number. {@code selected} has 64 elements for each word. */
+    public static int selectBits(long[] words, int wordCount, int[] selected) {
+        int bitCount = 0;
+        for (int word = 0; word < wordCount; word++) {
+            bitCount += Long.bitCount(words[word]);
+        }
+        int count = 0;
+        if (getVectorizedEnd(bitCount) > 0) {
+            for (int word = 0; word < wordCount; word++) {
+                count = appendSetBits(words[word], word * Long.SIZE, selected, count);
+            }
+            return count;
+        }
+        for (int word = 0; word < wordCount; word++) {
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                selected[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return count;
     }
 
     /** Writes the first {@code count} bits of {@code bytes} to {@code flags}. */
@@ -297,6 +325,17 @@ public final class SimdKernels {
             return selectedCount;
         }
         int count = selectedCount;
+        if (INTS.length() == Byte.SIZE) {
+            // AVX2 has no compress instruction, and no mask registers.
+            for (int i = 0; i < Long.SIZE; i += Byte.SIZE) {
+                int laneBits = (int) (bits >>> i) & 0xFF;
+                IntVector.fromArray(INTS, SET_BIT_INDEXES, laneBits * Byte.SIZE)
+                        .add(start + i)
+                        .intoArray(selected, count);
+                count += Integer.bitCount(laneBits);
+            }
+            return count;
+        }
         IntVector indexes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
         for (int i = 0; i < Long.SIZE; i += INTS.length()) {
             long laneBits = (bits >>> i) & ((1L << INTS.length()) - 1);

@@ -43,15 +43,25 @@ public final class PackedLongs {
 
     /** Creates a view of {@code size} values without a header at the offset {@code start}. 8 readable bytes follow them. */
     public PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth) {
+        this(buffer, start, size, bitWidth, 0);
+    }
+
+    private PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth, long base) {
         this.buffer = buffer;
         this.start = start;
         this.size = size;
         this.bitWidth = bitWidth;
-        base = 0;
+        this.base = base;
     }
 
-    /** Writes {@code count} values. Rows flagged in {@code nulls} do not widen the frame. */
-    static void write(long[] values, boolean @Nullable [] nulls, int count, ByteSink sink) {
+    /** Returns a view of the {@code size} values that {@link #write} has put at {@code offset} of the little-endian {@code buffer}. */
+    public static PackedLongs openAt(ByteBuffer buffer, int offset, int size) {
+        return new PackedLongs(
+                buffer, offset + Long.BYTES + 1, size, buffer.get(offset + Long.BYTES), buffer.getLong(offset));
+    }
+
+    /** Writes {@code count} values, and returns their range. Rows flagged in {@code nulls} do not widen the frame. */
+    public static LongSummary write(long[] values, boolean @Nullable [] nulls, int count, ByteSink sink) {
         LongSummary summary = LongSummary.of(new LongVector(values, nulls, count));
         boolean isEmpty = summary.min() > summary.max();
         long min = isEmpty ? 0 : summary.min();
@@ -70,6 +80,7 @@ public final class PackedLongs {
             packWords(
                     nulls == null ? values : replaceNulls(values, nulls, count, min), count, min, width, bytes, index);
         }
+        return summary;
     }
 
     private static long[] replaceNulls(long[] values, boolean[] nulls, int count, long replacement) {
@@ -170,7 +181,16 @@ public final class PackedLongs {
             }
             return;
         }
-        for (int i = 0; i < count; i++) {
+        gatherLongs(rows, 0, count, values);
+    }
+
+    /** Sets {@code values[i]} to the value of {@code rows[i]}, for each {@code i} from {@code startIndex} to {@code endIndex}, exclusive. */
+    public void gatherLongs(int[] rows, int startIndex, int endIndex, long[] values) {
+        if (bitWidth == 0) {
+            Arrays.fill(values, startIndex, endIndex, base);
+            return;
+        }
+        for (int i = startIndex; i < endIndex; i++) {
             long bit = (long) rows[i] * bitWidth;
             values[i] = base + (buffer.getLong(start + (int) (bit >>> 3)) >>> (bit & 7) & -1L >>> -bitWidth);
         }

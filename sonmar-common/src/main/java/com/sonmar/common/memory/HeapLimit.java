@@ -32,6 +32,7 @@ public enum HeapLimit {
     CACHE_MISS_KEYS(1.0 / 128),
     RETAINED_LOG_ENTRIES(1.0 / 32),
     SUPERSEDED_ROWS(1.0 / 50),
+    SEGMENT_INDEXES(1.0 / 32),
     TAIL_READS(1.0 / 4),
     OPEN_TAIL_CHUNKS(1.0 / 24),
 

@@ -12,13 +12,18 @@ import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.PackedLongs;
 import com.sonmar.common.codec.VectorCodec;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,36 +36,71 @@ final class ColumnReorderer {
     private final List<EncodedBatch> batches;
     private final int[] targetRows;
     private final ByteSink sink;
-    private final IntConsumer blockListener;
+
     private final ArrayPool pool = ArrayPool.createRecycling();
     private final long[] values;
+    private final byte[] indexes;
     private final long[] blockValues;
     private boolean @Nullable [] nulls;
 
-    /** {@code blockListener} receives the offset in {@code sink} of each block. */
-    ColumnReorderer(List<EncodedBatch> batches, int[] targetRows, ByteSink sink, IntConsumer blockListener) {
+    ColumnReorderer(List<EncodedBatch> batches, int[] targetRows, ByteSink sink) {
         this.batches = batches;
         this.targetRows = targetRows;
         this.sink = sink;
-        this.blockListener = blockListener;
         values = new long[targetRows.length];
+        indexes = new byte[targetRows.length];
         blockValues = new long[Math.min(targetRows.length, Batch.TARGET_ROW_COUNT)];
     }
 
-    LongSummary writeColumn(int column, DataType type) {
+    SegmentColumn writeColumn(int column, DataType type) {
         nulls = null;
         if (type.getRepresentation() == Representation.LONG) {
             scatterLongs(column);
-            writeBlocks(block -> VectorCodec.write(block, VectorCodec.Layout.TRANSIENT, sink));
-            return LongSummary.of(new LongVector(values, nulls, values.length));
+            IntFunction<LongVector> blocks = start -> {
+                System.arraycopy(values, start, blockValues, 0, countBlockRows(start));
+                return createBlock(start);
+            };
+            return nulls == null
+                    ? packBlocks(blocks, null)
+                    : encodeBlocks(
+                            start -> VectorCodec.write(blocks.apply(start), VectorCodec.Layout.TRANSIENT, sink),
+                            LongSummary.of(new LongVector(values, nulls, values.length)));
         }
-        if (type.getRepresentation() == Representation.BYTES
-                && scatterIndexes(column) instanceof BytesVector dictionary) {
-            writeBlocks(block -> VectorCodec.writeIndexes(dictionary, block, sink));
-        } else {
-            gatherColumn(column, type);
+        return type.getRepresentation() == Representation.BYTES
+                        && scatterIndexes(column) instanceof BytesVector dictionary
+                ? writeIndexes(dictionary)
+                : gatherColumn(column, type);
+    }
+
+    /** Returns the values of the last column, which are small, and neither negative nor NULL. */
+    BitSet listDistinctValues(LongSummary summary) {
+        boolean[] isPresent = new boolean[Math.toIntExact(summary.max() + 1)];
+        for (long value : values) {
+            isPresent[(int) value] = true;
         }
-        return LongSummary.UNKNOWN;
+        BitSet distinct = new BitSet();
+        IntStream.range(0, isPresent.length).filter(value -> isPresent[value]).forEach(distinct::set);
+        return distinct;
+    }
+
+    private SegmentColumn writeIndexes(BytesVector dictionary) {
+        List<ByteString> entries = SegmentDictionaries.listEntries(dictionary);
+        List<ByteString> sortedEntries = entries.stream().sorted().toList();
+        BytesVector sorted = SegmentDictionaries.internDictionary(sortedEntries);
+        long[] ranks = entries.stream()
+                .mapToLong(entry -> Collections.binarySearch(sortedEntries, entry))
+                .toArray();
+        IntFunction<LongVector> blocks = start -> {
+            int count = countBlockRows(start);
+            for (int row = 0; row < count; row++) {
+                blockValues[row] = ranks[indexes[start + row]];
+            }
+            return createBlock(start);
+        };
+        return nulls == null && sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES
+                ? packBlocks(blocks, sorted)
+                : encodeBlocks(
+                        start -> VectorCodec.writeIndexes(sorted, blocks.apply(start), sink), LongSummary.UNKNOWN);
     }
 
     private void scatterLongs(int column) {
@@ -84,33 +124,34 @@ final class ColumnReorderer {
         int start = 0;
         for (EncodedBatch batch : batches) {
             BinaryVector part = (BinaryVector) batch.decodeColumn(column, pool);
-            int[] indexes = part instanceof DictionaryVector encoded
+            int[] entryIndexes = part instanceof DictionaryVector encoded
                             && encoded.dictionary().size() <= part.size()
                     ? encoded.indexes()
                     : null;
-            BinaryVector entries = indexes == null ? part : ((DictionaryVector) part).dictionary();
-            long[] newIndexes = new long[entries.size()];
+            BinaryVector entries = entryIndexes == null ? part : ((DictionaryVector) part).dictionary();
+            byte[] newIndexes = new byte[entries.size()];
             for (int entry = 0; entry < newIndexes.length; entry++) {
-                newIndexes[entry] = entries.isNull(entry)
+                int index = entries.isNull(entry)
                         ? 0
                         : dictionary.findOrAddEntry(entries.data(), entries.getStart(entry), entries.getEnd(entry));
-                if (newIndexes[entry] == DictionaryBuilder.FULL) {
+                if (index == DictionaryBuilder.FULL) {
                     return null;
                 }
+                newIndexes[entry] = (byte) index;
             }
-            if (indexes == null) {
-                scatterValues(newIndexes, start, part.size());
-            } else {
-                scatterEntries(newIndexes, indexes, start, part.size());
-            }
+            scatterEntries(
+                    newIndexes,
+                    entryIndexes == null ? IntStream.range(0, part.size()).toArray() : entryIndexes,
+                    start,
+                    part.size());
             start = finishBatch(part, start);
         }
         return dictionary.size() == 0 ? null : dictionary.build();
     }
 
-    private void scatterEntries(long[] entries, int[] indexes, int start, int count) {
+    private void scatterEntries(byte[] entries, int[] entryIndexes, int start, int count) {
         for (int row = 0; row < count; row++) {
-            values[targetRows[start + row]] = entries[indexes[row]];
+            indexes[targetRows[start + row]] = entries[entryIndexes[row]];
         }
     }
 
@@ -126,26 +167,53 @@ final class ColumnReorderer {
         return start + part.size();
     }
 
-    private void writeBlocks(Consumer<LongVector> encoder) {
-        for (int start = 0; start < values.length; start += blockValues.length) {
-            int count = Math.min(blockValues.length, values.length - start);
-            System.arraycopy(values, start, blockValues, 0, count);
-            blockListener.accept(sink.size());
-            encoder.accept(new LongVector(
-                    blockValues, nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count), count));
-        }
+    private int countBlockRows(int start) {
+        return Math.min(blockValues.length, values.length - start);
     }
 
-    private void gatherColumn(int column, DataType type) {
+    private LongVector createBlock(int start) {
+        int count = countBlockRows(start);
+        return new LongVector(
+                blockValues, nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count), count);
+    }
+
+    private SegmentColumn packBlocks(IntFunction<LongVector> blocks, @Nullable BytesVector dictionary) {
+        long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
+        int[] offsets = writeBlocks(start -> {
+            LongVector block = blocks.apply(start);
+            LongSummary summary = PackedLongs.write(block.values(), null, block.size(), sink);
+            range[0] = Math.min(range[0], summary.min());
+            range[1] = Math.max(range[1], summary.max());
+        });
+        return new SegmentColumn(offsets, new LongSummary(range[0], range[1], false), true, dictionary);
+    }
+
+    private SegmentColumn encodeBlocks(IntConsumer blockWriter, LongSummary summary) {
+        return new SegmentColumn(writeBlocks(blockWriter), summary, false, null);
+    }
+
+    /** {@code blockWriter} receives the first row of each block. Returns {@link SegmentColumn#blockOffsets}. */
+    private int[] writeBlocks(IntConsumer blockWriter) {
+        int[] offsets = new int[Math.ceilDiv(values.length, Batch.TARGET_ROW_COUNT) + 1];
+        offsets[0] = sink.size();
+        for (int block = 1; block < offsets.length; block++) {
+            blockWriter.accept((block - 1) * Batch.TARGET_ROW_COUNT);
+            offsets[block] = sink.size();
+        }
+        return offsets;
+    }
+
+    private SegmentColumn gatherColumn(int column, DataType type) {
         Vector vector = new ColumnConcatenator().readColumn(batches, column, type);
         int[] sourceRows = new int[targetRows.length];
         for (int row = 0; row < targetRows.length; row++) {
             sourceRows[targetRows[row]] = row;
         }
-        for (int start = 0; start < sourceRows.length; start += blockValues.length) {
-            int[] rows = Arrays.copyOfRange(sourceRows, start, Math.min(sourceRows.length, start + blockValues.length));
-            blockListener.accept(sink.size());
-            VectorCodec.write(vector.select(rows, rows.length), VectorCodec.Layout.TRANSIENT, sink);
-        }
+        return encodeBlocks(
+                start -> {
+                    int[] rows = Arrays.copyOfRange(sourceRows, start, start + countBlockRows(start));
+                    VectorCodec.write(vector.select(rows, rows.length), VectorCodec.Layout.TRANSIENT, sink);
+                },
+                LongSummary.UNKNOWN);
     }
 }

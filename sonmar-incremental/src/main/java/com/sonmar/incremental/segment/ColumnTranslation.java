@@ -65,8 +65,7 @@ record ColumnTranslation(TableDefinition source, TableDefinition target) {
                         segment.maxTime(),
                         segment.shards(),
                         segment.data(),
-                        segment.blockOffsets(),
-                        segment.summaries(),
+                        segment.columns(),
                         Transforms.mapList(
                                 segment.directories(),
                                 directory -> new RunDirectory(

@@ -34,7 +34,7 @@ final class DeltaEvaluator {
     private final SegmentStore store;
     private final CacheRequest.Delta request;
     private final MemoryBudget memory;
-    private final List<Scan> scans = new ArrayList<>();
+    private final List<Pass> passes = new ArrayList<>();
     private final List<FragmentExecutor> addingExecutors = new ArrayList<>();
     private final List<FragmentExecutor> removingExecutors = new ArrayList<>();
 
@@ -47,13 +47,12 @@ final class DeltaEvaluator {
         }
     }
 
-    private record Scan(FragmentExecutor executor, List<Integer> columns, SegmentRead read, int[] rowRanges) {
+    /** The scans of one executor. */
+    private record Pass(FragmentExecutor executor, List<Integer> columns, ScanPlan plan, List<Scan> scans) {}
+
+    private record Scan(SegmentRead read, int[] rowRanges) {
         long getCost() {
-            long cost = SEGMENT_COST;
-            for (int range = 0; range < rowRanges.length; range += 2) {
-                cost += rowRanges[range + 1] - rowRanges[range];
-            }
-            return cost;
+            return SEGMENT_COST + RowRanges.countRows(rowRanges);
         }
     }
 
@@ -160,27 +159,32 @@ final class DeltaEvaluator {
         BitSet excludedShards = StoreSource.complementShards(request.cut(), request.shards());
         excludedShards.or(store.getSource().getExcludedShards());
         for (boolean isRemoval : List.of(false, true)) {
-            FragmentExecutor executor = null;
+            List<Scan> scans = new ArrayList<>();
             for (SegmentRead read : reads) {
                 int[] rowRanges = read.isRemoval() == isRemoval ? lookup.findRowRanges(read.segment()) : new int[0];
                 if (rowRanges.length > 0) {
-                    if (executor == null) {
-                        executor =
-                                new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), memory);
-                        (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);
-                    }
-                    scans.add(new Scan(executor, input.columns, read.excludeShards(excludedShards), rowRanges));
+                    scans.add(new Scan(read.excludeShards(excludedShards), rowRanges));
                 }
+            }
+            if (!scans.isEmpty()) {
+                ScanPlan plan = ScanPlan.create(fragment);
+                FragmentExecutor executor =
+                        new FragmentExecutor(plan.remainingStages(), fragment.output(), fragment.context(), memory);
+                (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);
+                passes.add(new Pass(executor, input.columns, plan, scans));
             }
         }
     }
 
     private CacheResult runScans() {
-        List<Supplier<Long>> tasks = Batching.divideByWeight(scans, Scan::getCost, TASK_COST).stream()
-                .<Supplier<Long>>map(part -> () -> scanRows(part))
-                .toList();
-        List<Long> rowCounts =
-                getScheduler().runTasks(scans.stream().mapToLong(Scan::getCost).sum(), tasks);
+        List<Supplier<Long>> tasks = new ArrayList<>();
+        long cost = 0;
+        for (Pass pass : passes) {
+            Batching.divideByWeight(pass.scans, Scan::getCost, TASK_COST)
+                    .forEach(part -> tasks.add(() -> scanRows(pass, part)));
+            cost += pass.scans.stream().mapToLong(Scan::getCost).sum();
+        }
+        List<Long> rowCounts = getScheduler().runTasks(cost, tasks);
         // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.
         try (MemoryBudget outputs = memory.createCopyBudget()) {
             return CacheResult.ofDelta(
@@ -191,16 +195,15 @@ final class DeltaEvaluator {
         }
     }
 
-    private long scanRows(List<Scan> part) {
+    private long scanRows(Pass pass, List<Scan> part) {
         long[] rowCount = {0};
-        WideStepPermits.PROCESS.runStep(() -> getScheduler().borrowArrays(pool -> {
-            for (Scan scan : part) {
-                scan.executor.borrowSink(sink -> scan.read.scanRows(scan.columns, scan.rowRanges, pool, rows -> {
-                    rowCount[0] += rows.rowCount();
-                    sink.accept(rows);
-                }));
-            }
-        }));
+        WideStepPermits.PROCESS.runStep(() -> getScheduler()
+                .borrowBuffers(buffers -> pass.executor.borrowSink(sink -> {
+                    SegmentScanner scanner = new SegmentScanner(
+                            pass.columns, pass.plan, getScheduler().getIndexes(), buffers, sink);
+                    part.forEach(scan -> scanner.scanRows(scan.read, scan.rowRanges));
+                    rowCount[0] = scanner.finishScan();
+                })));
         return rowCount[0];
     }
 

@@ -1,9 +1,9 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -41,13 +41,12 @@ public final class RowScheduler implements AutoCloseable {
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
     private final AtomicLong nextSequence = new AtomicLong();
-    private final Deque<ArrayPool> idlePools = new ConcurrentLinkedDeque<>();
+    private final Deque<SegmentScanner.Buffers> idleBuffers = new ConcurrentLinkedDeque<>();
+    private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
 
     public RowScheduler() {
-        int threadCount = Math.clamp(
-                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
-                1,
-                Runtime.getRuntime().availableProcessors());
+        int threadCount = HeapLimit.scaleCount(
+                HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
         foreground = createPool("view-", Math.min(threadCount, 8 + threadCount / 8), Thread.NORM_PRIORITY);
         background = createPool("view-start-", Math.min(threadCount, 8 + threadCount / 8), Thread.MIN_PRIORITY + 1);
     }
@@ -69,10 +68,15 @@ public final class RowScheduler implements AutoCloseable {
     }
 
     /** Runs {@code scan}, which does not block, with the arrays of an earlier one. */
-    void borrowArrays(Consumer<ArrayPool> scan) {
-        ArrayPool pool = Objects.requireNonNullElseGet(idlePools.pollFirst(), ArrayPool::createRecycling);
-        scan.accept(pool);
-        idlePools.addFirst(pool);
+    void borrowBuffers(Consumer<SegmentScanner.Buffers> scan) {
+        SegmentScanner.Buffers buffers =
+                Objects.requireNonNullElseGet(idleBuffers.pollFirst(), SegmentScanner.Buffers::create);
+        scan.accept(buffers);
+        idleBuffers.addFirst(buffers);
+    }
+
+    ColumnIndexes getIndexes() {
+        return indexes;
     }
 
     private static <T> List<T> runInline(List<Supplier<T>> tasks) {

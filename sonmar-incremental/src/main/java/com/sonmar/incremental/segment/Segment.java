@@ -2,9 +2,13 @@ package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BytesVector;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.codec.PackedLongs;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.incremental.time.TimeRanges;
@@ -13,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable rows, sorted by a cluster column and bit-packed in blocks of {@link Batch#TARGET_ROW_COUNT}.
@@ -21,7 +27,8 @@ import java.util.function.Consumer;
  * @param weight as in {@link SegmentWriter#computeWeight}
  * @param maxTime inclusive
  * @param shards those of the rows, if the layout has {@link SegmentLayout#SHARD}; nobody changes the set
- * @param blockOffsets in {@code data}, by column and then by block
+ * @param data little-endian
+ * @param columns one for each column of {@code layout}
  */
 public record Segment(
         SegmentLayout layout,
@@ -32,8 +39,7 @@ public record Segment(
         long maxTime,
         BitSet shards,
         ByteBuffer data,
-        int[] blockOffsets,
-        List<LongSummary> summaries,
+        List<SegmentColumn> columns,
         List<RunDirectory> directories) {
     private static final int OVERHEAD_BYTES_PER_COLUMN = 64;
 
@@ -78,31 +84,48 @@ public record Segment(
     }
 
     EncodedColumn getBlock(int column, int block) {
-        int index = layout.columns().indexOf(column);
-        return new StoredColumn(
-                data,
-                blockOffsets[index * Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT) + block],
-                getBlockRowCount(block),
-                summaries.get(index));
+        return openBlock(layout.columns().indexOf(column), block);
     }
 
-    /** Returns the size of the data of the columns other than {@code columns}. */
-    long countBytesOutside(List<Integer> columns) {
-        int blockCount = Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT);
-        long byteCount = 0;
-        for (int index = 0; index < layout.columns().size(); index++) {
-            if (!columns.contains(layout.columns().get(index))) {
-                int end = (index + 1) * blockCount;
-                byteCount += (end < blockOffsets.length ? blockOffsets[end] : data.capacity())
-                        - blockOffsets[index * blockCount];
-            }
+    EncodedColumn openBlock(int columnIndex, int block) {
+        SegmentColumn column = columns.get(columnIndex);
+        return column.isPacked()
+                ? new PackedBlock(this, columnIndex, block)
+                : new StoredColumn(data, column.blockOffsets()[block], getBlockRowCount(block), column.summary());
+    }
+
+    PackedLongs openPackedBlock(int columnIndex, int block) {
+        return PackedLongs.openAt(data, columns.get(columnIndex).blockOffsets()[block], getBlockRowCount(block));
+    }
+
+    private record PackedBlock(Segment segment, int columnIndex, int block) implements EncodedColumn {
+        @Override
+        public Vector decodeRows(int @Nullable [] rows, int count, ArrayPool pool) {
+            PackedLongs values = segment.openPackedBlock(columnIndex, block);
+            int[] selected = count == segment.getBlockRowCount(block) ? null : rows;
+            return segment.columns.get(columnIndex).dictionary() instanceof BytesVector dictionary
+                    ? new DictionaryVector(dictionary, values.readInts(selected, count, pool), null, count)
+                    : new LongVector(values.readLongs(selected, count, pool), null, count);
         }
-        return byteCount;
+
+        @Override
+        public boolean isWithin(long low, long high) {
+            SegmentColumn column = segment.columns.get(columnIndex);
+            return column.dictionary() == null && column.summary().isWithin(low, high);
+        }
+    }
+
+    /** Returns the size of the data of the columns other than {@code retained}. */
+    long countBytesOutside(List<Integer> retained) {
+        return IntStream.range(0, columns.size())
+                .filter(index -> !retained.contains(layout.columns().get(index)))
+                .mapToLong(index -> columns.get(index).getSizeInBytes())
+                .sum();
     }
 
     private long getSizeInBytes() {
         return data.capacity()
-                + (long) OVERHEAD_BYTES_PER_COLUMN * summaries.size()
+                + (long) OVERHEAD_BYTES_PER_COLUMN * columns.size()
                 + directories.stream().mapToLong(RunDirectory::getSizeInBytes).sum();
     }
 }

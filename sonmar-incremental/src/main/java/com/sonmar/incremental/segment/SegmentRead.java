@@ -1,13 +1,12 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,49 +55,29 @@ record SegmentRead(
 
     /** Passes one batch for each block to {@code consumer}. {@code rowRanges} has the start and the end of each range to read. */
     void scanRows(List<Integer> columns, int[] rowRanges, ArrayPool pool, Consumer<EncodedBatch> consumer) {
-        TimeRanges filter = times.encloses(segment.minTime(), segment.maxTime())
+        TimeRanges filter = findTimeFilter();
+        for (RowRanges ranges = new RowRanges(segment, rowRanges); ranges.advanceBlock(); ) {
+            pool.releaseArrays();
+            EncodedBatch rows = filterRows(ranges.selectRows(pool), ranges.getBlock(), filter, pool);
+            if (rows.rowCount() > 0) {
+                consumer.accept(rows.withColumns(
+                        Transforms.mapList(columns, column -> segment.getBlock(column, ranges.getBlock()))));
+            }
+        }
+    }
+
+    /** Returns null if all of the segment's rows are within the times. */
+    @Nullable
+    TimeRanges findTimeFilter() {
+        return times.encloses(segment.minTime(), segment.maxTime())
                 ? null
                 : times.intersect(TimeRanges.of(segment.minTime(), segment.maxTime() + 1));
-        int range = 0;
-        for (int block = 0; range < rowRanges.length; block++) {
-            block = Math.max(block, rowRanges[range] / Batch.TARGET_ROW_COUNT);
-            pool.releaseArrays();
-            EncodedBatch rows = filterRows(selectRanges(block, rowRanges, range, pool), block, filter, pool);
-            if (rows.rowCount() > 0) {
-                List<EncodedColumn> blocks = new ArrayList<>(columns.size());
-                for (int column : columns) {
-                    blocks.add(segment.getBlock(column, block));
-                }
-                consumer.accept(rows.withColumns(blocks));
-            }
-            while (range < rowRanges.length && rowRanges[range + 1] <= (block + 1) * Batch.TARGET_ROW_COUNT) {
-                range += 2;
-            }
-        }
     }
 
-    /** Returns the block's rows within the ranges from {@code firstRange} on, without columns. */
-    private EncodedBatch selectRanges(int block, int[] rowRanges, int firstRange, ArrayPool pool) {
-        int firstRow = block * Batch.TARGET_ROW_COUNT;
-        int endRow = firstRow + segment.getBlockRowCount(block);
-        if (rowRanges[firstRange] <= firstRow && rowRanges[firstRange + 1] >= endRow) {
-            return new EncodedBatch(List.of(), null, endRow - firstRow);
-        }
-        int[] rows = pool.takeInts(
-                Math.min(endRow, rowRanges[rowRanges.length - 1]) - Math.max(firstRow, rowRanges[firstRange]));
-        int count = 0;
-        for (int range = firstRange; range < rowRanges.length && rowRanges[range] < endRow; range += 2) {
-            int end = Math.min(endRow, rowRanges[range + 1]);
-            for (int row = Math.max(firstRow, rowRanges[range]); row < end; row++) {
-                rows[count++] = row - firstRow;
-            }
-        }
-        return new EncodedBatch(List.of(), rows, count);
-    }
-
-    private EncodedBatch filterRows(EncodedBatch candidates, int block, @Nullable TimeRanges filter, ArrayPool pool) {
+    /** Returns those {@code candidates} of {@code block} that are in the shards and the window and, unless it is null, within {@code filter}. */
+    EncodedBatch filterRows(EncodedBatch candidates, int block, @Nullable TimeRanges filter, ArrayPool pool) {
         EncodedBatch rows = candidates;
-        if (filter != null) {
+        if (filter != null && rows.rowCount() > 0) {
             rows = TimeFilter.selectRows(
                     rows,
                     TimeFilter.readTimes(segment.getBlock(segment.layout().timeColumn(), block), rows, pool),

@@ -6,16 +6,16 @@ import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
-import com.sonmar.common.type.DataType;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /** Sorts and encodes rows as segments, one column at a time. Thread-safe. */
 public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium medium) {
     /** Writing a segment takes about 50 bytes of heap for each row. */
-    static final int MAX_ROW_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 12, 1 << 16, 1 << 20);
+    static final int MAX_ROW_COUNT = Math.clamp(HeapLimit.SEGMENT_WRITE.getBytes() / 64, 1 << 16, 1 << 20);
 
     /** A smaller segment is merged within seconds, so it is cheaper on the heap. */
     private static final int MIN_OFF_HEAP_BYTES = 256 << 10;
@@ -75,16 +75,19 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
         ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches);
         int[] targetRows = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.computeTargetRows();
         ByteSink sink = new ByteSink(layout.columns().size() * (64 + rowCount * 5 / 4));
-        IntStream.Builder blockOffsets = IntStream.builder();
-        ColumnReorderer reorderer = new ColumnReorderer(batches, targetRows, sink, blockOffsets);
-        List<LongSummary> summaries = new ArrayList<>();
-        for (DataType type : layout.types()) {
+        ColumnReorderer reorderer = new ColumnReorderer(batches, targetRows, sink);
+        List<SegmentColumn> columns = new ArrayList<>();
+        BitSet shards = new BitSet();
+        for (int index = 0; index < layout.columns().size(); index++) {
             Futures.checkInterrupted();
-            summaries.add(reorderer.writeColumn(summaries.size(), type));
+            columns.add(reorderer.writeColumn(index, layout.types().get(index)));
+            if (layout.columns().get(index) == SegmentLayout.SHARD) {
+                shards = reorderer.listDistinctValues(columns.getLast().summary());
+            }
         }
         LongSummary times = layout.timeColumn() == SegmentLayout.NONE
                 ? new LongSummary(TimeRanges.NULL_TIME, TimeRanges.NULL_TIME, true)
-                : summaries.get(layout.columns().indexOf(layout.timeColumn()));
+                : columns.get(layout.columns().indexOf(layout.timeColumn())).summary();
         return new Segment(
                 layout,
                 isRemoval,
@@ -92,27 +95,10 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                 weightedBatches.stream().mapToLong(WeightedBatch::weight).sum(),
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
-                listShards(batches),
-                storeBytes(sink),
-                blockOffsets.build().toArray(),
-                summaries,
+                shards,
+                storeBytes(sink).order(ByteOrder.LITTLE_ENDIAN),
+                columns,
                 clustered == null ? List.of() : clustered.getDirectories());
-    }
-
-    private BitSet listShards(List<EncodedBatch> batches) {
-        BitSet shards = new BitSet();
-        int column = layout.columns().indexOf(SegmentLayout.SHARD);
-        ArrayPool pool = ArrayPool.createRecycling();
-        for (int index = 0; column >= 0 && index < batches.size(); index++) {
-            long[] values = ((LongVector) batches.get(index).decodeColumn(column, pool)).values();
-            for (int row = 0; row < batches.get(index).rowCount(); row++) {
-                if (!shards.get((int) values[row])) {
-                    shards.set((int) values[row]);
-                }
-            }
-            pool.releaseArrays();
-        }
-        return shards;
     }
 
     /** Returns the {@link ExcessBytes} of {@code batch}. Its first row shows if a column has only short dictionary entries. */

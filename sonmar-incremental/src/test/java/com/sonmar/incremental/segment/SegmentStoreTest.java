@@ -13,11 +13,9 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.Value;
-import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.TableFixture;
-import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -28,57 +26,23 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each step of a store's maintenance, and then compares its rows with scans at every cut so far. */
-class SegmentStoreTest {
-    private static final int STORE_COLUMN = 2;
-    private static final int CHANNEL_COLUMN = 3;
-    private static final long OFF_HEAP_BYTES = 4 << 20;
-    private static final long HOUR = 3600 * SECOND;
-    private static final String TOTALS = "SELECT count(*), count(t), sum(amount) FROM orders";
-
-    private final Random random = new Random(1);
-    private final List<Positions> cuts = new ArrayList<>();
-    private TableFixture tables;
-    private SegmentStore store;
-    private StoreMaintenance maintenance;
-
-    @BeforeEach
-    void createTables(@TempDir Path directory) throws IOException {
-        tables = new TableFixture(directory, OFF_HEAP_BYTES);
-        createStore();
-    }
-
-    @AfterEach
-    void closeTables() {
-        store.close();
-        tables.close();
-    }
-
+class SegmentStoreTest extends StoreFixture {
     @Test
     void dividesAGrowingPartitionEvenIfManyRowsShareATime() {
         checkQuery(TOTALS, tables.getPositions());
@@ -493,100 +457,5 @@ class SegmentStoreTest {
         foldAllChanges();
         store.trimChanges(untrimmedBytes / 3);
         assertThat(store.getChanges().getSizeInBytes()).isLessThan(untrimmedBytes);
-    }
-
-    private void createStore() {
-        TableCut cut = tables.getCut("orders");
-        store = new SegmentStore(
-                new StoreSource(tables.getContext(), cut, cut.listShards()),
-                new SegmentBudget(1 << 28, 1 << 28, _ -> 0, _ -> 0));
-        maintenance = new StoreMaintenance(store);
-        Fragment totals = tables.planView(TOTALS, NOW).getFragment();
-        store.recordUse(totals, totals.columns(), TimeRanges.NULL_TIME, true);
-    }
-
-    private void upsertRecentRows(int firstId, int rowCount) {
-        upsertRows(firstId, rowCount, id -> id % 50 == 0 ? null : NOW - random.nextLong(HOUR));
-    }
-
-    private void upsertRows(int firstId, int rowCount, IntFunction<Long> timeGenerator) {
-        IntStream.range(firstId, firstId + rowCount)
-                .mapToObj(id -> TableFixture.drawRow(random, id, timeGenerator.apply(id)))
-                .gather(Gatherers.windowFixed(10_000))
-                .forEach(rows -> tables.appendRows("orders", rows, _ -> false));
-        cuts.add(tables.getPositions());
-    }
-
-    /** A round folds the changes that the previous one read. */
-    private void foldAllChanges() {
-        maintenance.foldChanges(tables.getPositions());
-        maintenance.foldChanges(tables.getPositions());
-    }
-
-    private List<Partition> listPartitions() {
-        return store.getPartitions().getPartitions();
-    }
-
-    private List<Segment> listSegments() {
-        return listPartitions().stream()
-                .flatMap(partition -> partition.segments().stream())
-                .toList();
-    }
-
-    /** Returns the reads of the changes from the first cut to the last, unless some are gone. */
-    private Optional<List<SegmentRead>> planChangeReads(TimeRanges times) {
-        List<SegmentRead> reads = new ArrayList<>();
-        return store.getChanges().planReads(new ChangeWindow(times, cuts.getFirst()), cuts.getLast(), List.of(), reads)
-                ? Optional.of(reads)
-                : Optional.empty();
-    }
-
-    private void checkAllCuts(String sql) {
-        cuts.reversed().forEach(positions -> checkQuery(sql, positions));
-    }
-
-    private void checkQuery(String sql, Positions positions) {
-        checkQuery(sql, positions, this::computeDelta);
-    }
-
-    private void checkQuery(String sql, Positions positions, Function<CacheRequest.Delta, CacheResult> evaluator) {
-        tables.checkQuery(sql, NOW, positions, (cut, fragment) -> {
-            ViewPlan plan = ViewPlan.create(fragment).orElseThrow();
-            CacheResult delta = evaluator.apply(createDelta(cut, plan));
-            assertThat(delta.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
-            RetractableTable state = plan.createAggregation().createTable();
-            assertThat(state.applyDelta(delta.getAdded(), delta.getRemoved())).isTrue();
-            return List.of(state.computeOriginalStates(null).orElseThrow());
-        });
-    }
-
-    private CacheResult computeDelta(CacheRequest.Delta delta) {
-        return new DeltaEvaluator(store, delta, new MemoryBudget(1 << 26)).computeDelta();
-    }
-
-    private static CacheRequest.Delta createNonWaitingDelta(CacheRequest.Delta delta) {
-        return new CacheRequest.Delta(
-                delta.cut(),
-                delta.shards(),
-                delta.fragment(),
-                List.of(),
-                delta.addedTimes(),
-                null,
-                TimeRanges.NONE,
-                LoadPolicy.NON_WAITING,
-                Medium.MEMORY);
-    }
-
-    private static CacheRequest.Delta createDelta(TableCut cut, ViewPlan plan) {
-        return new CacheRequest.Delta(
-                cut,
-                cut.listShards(),
-                plan.createStateFragment(),
-                List.of(),
-                plan.conditions().times(),
-                null,
-                TimeRanges.NONE,
-                LoadPolicy.WAITING,
-                Medium.MEMORY);
     }
 }
