@@ -30,8 +30,8 @@ public final class PortalMemory implements AutoCloseable {
     PortalMemory() {}
 
     /** Reserves memory for a cursor, or throws SQLSTATE 53200. */
-    public static MemoryReservation reserveForCursor(String sql, List<Value> parameters) {
-        return reserveImmediately(estimateTextBytes(sql) + estimateBytes(parameters));
+    public static MemoryReservation reserveForCursor(long statementBytes, List<Value> parameters) {
+        return reserveImmediately(statementBytes + estimateBytes(parameters));
     }
 
     /** Throws SQLSTATE 53200 if there is no room. */

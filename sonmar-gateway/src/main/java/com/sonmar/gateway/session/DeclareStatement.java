@@ -30,11 +30,12 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
         return new StatementResult.Completion("DECLARE CURSOR");
     }
 
-    /** The stream retains the text and the parameters until it is closed. */
+    /** The stream retains the text, the plan and the parameters until it is closed. */
     private StatementResult.Rows startQuery(List<Value> parameters) {
         StatementResult.Rows rows = (StatementResult.Rows) query.execute(parameters);
         try {
-            MemoryReservation memory = PortalMemory.reserveForCursor(sql, parameters);
+            MemoryReservation memory =
+                    PortalMemory.reserveForCursor(StatementMemory.estimateRetainedBytes(sql), parameters);
             return new StatementResult.Rows(rows.columns(), rows.batches().onClose(memory::close), rows.tagFormatter());
         } catch (RuntimeException e) {
             rows.batches().close();

@@ -38,6 +38,18 @@ final class StatementMemory {
         return sql.length() > MAX_UNRESERVED_LENGTH;
     }
 
+    /** Returns the heap of the text and the plan that an open cursor retains, which is that of a suspended statement. */
+    static long estimateRetainedBytes(String sql) {
+        return isLarge(sql) ? estimateBytes(sql) / 2 : sql.length();
+    }
+
+    private static long estimateBytes(String sql) {
+        long symbolCount = sql.chars()
+                .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
+                .count();
+        return (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount;
+    }
+
     /** Waits until {@code sql} may be parsed, planned and executed. */
     void reserveForText(String sql) {
         if (isLarge(sql) && !sql.equals(reservedSql)) {
@@ -58,13 +70,8 @@ final class StatementMemory {
 
     private void replaceReservation(String sql, long parameterBytes) {
         releaseMemory();
-        long symbolCount = sql.chars()
-                .filter(character -> !Character.isLetterOrDigit(character) && !Character.isWhitespace(character))
-                .count();
         reservation = ACCOUNT.reserveBytes(
-                (long) BYTES_PER_CHARACTER * sql.length() + BYTES_PER_SYMBOL * symbolCount + parameterBytes,
-                mayOvercommit.getAsBoolean(),
-                () -> ReadDetector.isRead(sql));
+                estimateBytes(sql) + parameterBytes, mayOvercommit.getAsBoolean(), () -> ReadDetector.isRead(sql));
         reservedSql = sql;
     }
 
