@@ -1,6 +1,8 @@
 package com.sonmar.functions.evaluate;
 
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions without parameters into vectorized evaluators and filters. */
 public final class ExpressionCompiler {
+    /** Each argument's size is bounded by itself. The further arguments of a call are also bounded together. */
+    private static final int MAX_UNCOUNTED_ARGUMENT_COUNT = 4;
+
     private final EvaluationContext context;
     /** False below a {@link DictionaryEvaluator}, whose input has no dictionary that is worth using. */
     private final boolean usesDictionaries;
@@ -192,8 +197,15 @@ public final class ExpressionCompiler {
         Evaluator[] evaluators = arguments.stream().map(this::createEvaluator).toArray(Evaluator[]::new);
         return (batch, rows, count) -> {
             Vector[] values = new Vector[evaluators.length];
+            long computedBytes = 0;
             for (int i = 0; i < values.length; i++) {
                 values[i] = evaluators[i].evaluate(batch, rows, count);
+                if (i >= MAX_UNCOUNTED_ARGUMENT_COUNT && count > 1 && !(arguments.get(i) instanceof ColumnReference)) {
+                    computedBytes += values[i].getSizeInBytes();
+                    if (computedBytes > GrowthLimit.MAX_GROWTH_BYTES) {
+                        throw new VectorTooLargeException();
+                    }
+                }
             }
             return kernel.apply(values, count);
         };
