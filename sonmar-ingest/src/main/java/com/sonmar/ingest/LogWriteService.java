@@ -16,8 +16,11 @@ import java.util.concurrent.Executors;
 
 /** Writes to the replicated log. */
 public final class LogWriteService implements WriteService {
+    /** An encoder holds about three copies of a chunk, which no reservation counts. */
+    private static final long HEAP_BYTES_PER_ENCODER = 256 << 20;
+
     private final ExecutorService encoders = Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(),
+            HeapLimit.scaleCount(HEAP_BYTES_PER_ENCODER, 1, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("ingest-encoder-", 0).daemon().factory());
     private final TransactionFactory transactions;
     private final WriteMemoryPool memory;
