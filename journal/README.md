@@ -87,6 +87,7 @@ Each file here records one design decision: the problem, the options with their 
 - [load-shedding](load-shedding.md): Which queries a gateway refuses under overload.
 - [large-queries](large-queries.md): How large queries queue, and leave CPU and memory to refreshes.
 - [query-isolation](query-isolation.md): How one query could end a node, and the limits that prevent it.
+- [memory-budget](memory-budget.md): One budget for the heap of a node, and why its accounts cannot deadlock.
 - [memory-leads](memory-leads.md): Suspicions of unbounded memory, and the result of checking each.
 
 ## Processes and operation

@@ -8,4 +8,4 @@
   parameters instead of waiting, so it always reaches its commit. Its bytes still count against later requests.
 - **Rejected:** Letting every session with buffered writes overcommit, which bounds nothing.
 - **Cost:** Each of those budgets may be exceeded by one statement.
-- **Test:** `LargeStatementWaitTest.transactionContinuesWhileAnotherWriteWaitsForIt`; `HeapLimiterTest`.
+- **Test:** `LargeStatementWaitTest.transactionContinuesWhileAnotherWriteWaitsForIt`; `MemoryTreeTest`.

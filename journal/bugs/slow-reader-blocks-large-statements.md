@@ -9,4 +9,4 @@
 - **What remains:** A result that does not fit in the second budget keeps its reservations. With `--heap 5GiB` that is the fourth of the tester's queries, by their estimates.
   A query also keeps them while it runs.
 - **Cost:** Unread results may take as much heap again as running statements.
-- **Test:** `LargeStatementWaitTest.unreadResultDoesNotBlockAnotherStatement`; `HeapLimiterTest`.
+- **Test:** `LargeStatementWaitTest.unreadResultDoesNotBlockAnotherStatement`; `MemoryTreeTest`.

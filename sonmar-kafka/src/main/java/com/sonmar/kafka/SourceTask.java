@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.SourceStoppedException;
@@ -28,9 +29,6 @@ final class SourceTask implements Runnable {
     private static final Duration CONFLICT_DELAY = Duration.ofMillis(100);
 
     private static final int MIN_BATCH_BYTES = 64 << 10;
-
-    /** The batch sizes of a gateway's tasks sum to this fraction of its heap. Each task buffers about 4 batches before it decodes one. */
-    private static final int HEAP_FRACTION_DIVISOR = 32;
 
     private final TaskId id;
     private final SourceOptions options;
@@ -92,7 +90,7 @@ final class SourceTask implements Runnable {
 
     private void runAttempt(TaskProgress progress) {
         int maxBatchBytes = Math.clamp(
-                Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR / Math.max(1, gatewayTaskCount.getAsInt()),
+                HeapLimit.KAFKA_BATCHES.getBytes() / Math.max(1, gatewayTaskCount.getAsInt()),
                 MIN_BATCH_BYTES,
                 DecodedBatch.MAX_BATCH_BYTES);
         ClientFactory.callWithClients(options, services.secrets(), clients -> {

@@ -3,10 +3,12 @@ package com.sonmar.testing;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.memory.MemoryTree;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.lang.management.MemoryUsage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -59,6 +61,19 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage(libraryPackage + "..")
+                .check(CLASSES);
+    }
+
+    /** Every limit derives from the one budget, so that no module sizes itself as if it had the heap alone. */
+    @Test
+    void onlyTheMemoryTreeReadsTheSizeOfTheHeap() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(MemoryTree.class)
+                .should()
+                .callMethod(Runtime.class, "maxMemory")
+                .orShould()
+                .callMethod(MemoryUsage.class, "getMax")
                 .check(CLASSES);
     }
 

@@ -28,6 +28,7 @@ public enum HeapLimit {
     WIDE_VALUES(1.0 / 16),
     WRITE_POOL(1.0 / 5),
     REPLAY_POOL(1.0 / 16),
+    /** The sum of the tasks' batch sizes. Each task buffers about 4 batches before it decodes one. */
     KAFKA_BATCHES(1.0 / 32),
     CACHE_MISS_KEYS(1.0 / 128),
     RETAINED_LOG_ENTRIES(1.0 / 32),
