@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 /** Stages parts in their shards, with a bounded number of bytes in flight. Small parts of one table and shard share an entry. */
 public final class PartStager {
     private static final long MAX_MERGED_BYTES = 2 << 20;
-    /** The size of one call's parts. Two calls are in flight. */
-    private static final long MAX_CALL_BYTES = 4 << 20;
+    /** The size of one call's parts. Two calls are in flight, and other writes wait behind them in connections and disk queues. */
+    private static final long MAX_CALL_BYTES = 1 << 20;
 
     private final LogClient log;
     private final Map<Target, MergedParts> mergedByTarget = new LinkedHashMap<>();
