@@ -27,7 +27,7 @@ public final class LogServerSettings {
     public static final Setting<Long> SEGMENT_SIZE =
             Setting.ofByteSize("log.segment-size", "32MiB", "The size of a write-ahead log file, at most 1GiB.");
     public static final Setting<Long> MAX_SPARE_SIZE = Setting.ofByteSize(
-            "log.max-spare-size", "256MiB", "The trimmed write-ahead log files that a node keeps for reuse.");
+            "log.max-spare-size", "2GiB", "The trimmed write-ahead log files that a node keeps for reuse.");
     public static final Setting<Long> MIN_FREE_SIZE = Setting.ofByteSize(
             "log.min-free-size",
             "128MiB",

@@ -131,7 +131,7 @@ public final class EpochLog {
     }
 
     public boolean isInMemory(long position) {
-        return findInMemory(position) != null;
+        return unsyncedEntries.containsKey(position) || cache.hasEntry(toKey(position));
     }
 
     private byte @Nullable [] findInMemory(long position) {
