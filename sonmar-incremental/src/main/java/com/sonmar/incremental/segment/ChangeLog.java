@@ -1,7 +1,6 @@
 package com.sonmar.incremental.segment;
 
-import static java.util.Objects.requireNonNull;
-
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,14 +27,18 @@ final class ChangeLog {
     /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
     private static final int REQUIRED_BYTES_FACTOR = 5;
 
+    /** A request reads about this many rows in a millisecond. */
+    private static final int MAX_UNREAD_ROW_COUNT = Batch.TARGET_ROW_COUNT;
+
+    private static final Duration MIN_FOLLOW_INTERVAL = Duration.ofMillis(25);
+    private static final Duration MAX_FOLLOW_INTERVAL = Duration.ofSeconds(2);
+
     private final StoreSource source;
     private final ChangeSetReader reader;
-    private final SingleFlight appends = new SingleFlight();
+    private final ChangeReads appends;
 
     /** Runs repairs and merges, each of which would make the other start over. */
     private final SingleFlight rewrites = new SingleFlight();
-
-    private final AtomicReference<Positions> requestedEnd;
 
     /** Never empty. Each set starts where the previous one ends. */
     private volatile List<ChangeSet> sets;
@@ -49,8 +51,12 @@ final class ChangeLog {
         this.source = source;
         reader = new ChangeSetReader(source, demandedTimes);
         mergedEnd = source.getCut().positions();
-        requestedEnd = new AtomicReference<>(mergedEnd);
+
         sets = List.of(ChangeSet.create(new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE));
+        appends = new ChangeReads(
+                this::getEnd,
+                window -> reader.readSet(source.getCut(), window, List.of(), TimeRanges.NONE),
+                this::appendSet);
     }
 
     /** Starts with the sets of {@code predecessor}, except for their rows within {@code invalidTimes}. Call it before any other method. */
@@ -66,7 +72,6 @@ final class ChangeLog {
                         set.createdNanos()))
                 .toList();
         mergedEnd = getEnd();
-        requestedEnd.set(mergedEnd);
     }
 
     Positions getEnd() {
@@ -86,17 +91,35 @@ final class ChangeLog {
 
     /** Reads the changes up to the committed {@code positions}, and those that other callers wait for. */
     void readUpTo(Positions positions) {
-        while (!positions.isAtOrBefore(getEnd())) {
-            requestedEnd.accumulateAndGet(positions, Positions::max);
-            appends.startOrAwait(() -> {
-                ChangeSet set = reader.readSet(
-                        source.getCut(),
-                        new LogWindow(getEnd(), requireNonNull(requestedEnd.get())),
-                        List.of(),
-                        TimeRanges.NONE);
-                updateSets(chain -> chain.add(set));
-            });
+        appends.readUpTo(positions);
+    }
+
+    /**
+     * Reads the log's new changes unless a request has just done so, and returns when to call it again: soon enough that a request finds
+     * few unread rows.
+     */
+    Duration followLog(Supplier<Positions> committed) {
+        ChangeSet last = sets.getLast();
+        long elapsedNanos = System.nanoTime() - last.createdNanos();
+        if (elapsedNanos < MIN_FOLLOW_INTERVAL.toNanos()) {
+            return MIN_FOLLOW_INTERVAL;
         }
+        readUpTo(committed.get());
+        long weight = sets.getLast().window().equals(last.window())
+                ? 0
+                : sets.getLast().getWeight();
+        return Duration.ofNanos(Math.clamp(
+                elapsedNanos / Math.max(1, weight) * MAX_UNREAD_ROW_COUNT,
+                MIN_FOLLOW_INTERVAL.toNanos(),
+                MAX_FOLLOW_INTERVAL.toNanos()));
+    }
+
+    private synchronized boolean appendSet(ChangeSet set) {
+        boolean isNext = set.window().start().equals(getEnd());
+        if (isNext) {
+            updateSets(chain -> chain.add(set));
+        }
+        return isNext;
     }
 
     /**

@@ -360,6 +360,7 @@ public final class SegmentStores implements AutoCloseable {
         try (store;
                 TaskGroup loops = new TaskGroup(Integer.MAX_VALUE)) {
             loops.submit(() -> repeatStep(MERGE_INTERVAL, store.getChanges()::mergeSets));
+            loops.submit(() -> repeatStep(Duration.ZERO, () -> followLog(store)));
             loops.submit(() -> repeatStep(IDLE_TIMEOUT, store.getSource().getDemand()::startPeriod));
             loops.submit(() -> repeatStep(STATISTICS_PERIOD, store.getSource().getFilters()::startPeriod));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
@@ -396,6 +397,20 @@ public final class SegmentStores implements AutoCloseable {
         } finally {
             stores.remove(key, store);
         }
+    }
+
+    /** Returns when the next call is due. The store's other steps report a lasting failure. */
+    private void followLog(SegmentStore store) {
+        Duration delay = FOLD_INTERVAL;
+        try {
+            delay = store.getChanges().followLog(committedPositions);
+        } catch (SonmarException e) {
+            LOGGER.debug(
+                    "Cannot read the changes of table {}: {}",
+                    store.getSource().getTable().name(),
+                    e.getMessage());
+        }
+        Futures.sleep(delay);
     }
 
     private boolean isIdle(SegmentStore store) {
