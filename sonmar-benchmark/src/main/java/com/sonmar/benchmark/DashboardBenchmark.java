@@ -35,6 +35,8 @@ public final class DashboardBenchmark {
     public static final Map<String, String> SETTINGS =
             Map.of("cut.retention", "2m", "object-store.latency", "20ms", "object-store.failure-rate", "0.01");
 
+    private static final long WEEK_MICROS = 7 * 24 * Micros.HOUR;
+
     private final Options options;
     private final Scenario scenario;
     private final Console console;
@@ -43,6 +45,14 @@ public final class DashboardBenchmark {
     public enum Workload {
         STANDARD,
         VARIED
+    }
+
+    /** The event rate of the history that panels read. */
+    public enum History {
+        /** Set by the scale, and about a thousandth of the live rate. */
+        SPARSE,
+        /** The live rate. */
+        DENSE
     }
 
     /** How the last ten minutes of rows are loaded before the queries start. */
@@ -63,15 +73,17 @@ public final class DashboardBenchmark {
             Duration warmUp,
             Duration duration,
             Duration timeout,
+            History history,
             Fill fill,
             int checkCount,
             long seed,
             @Nullable Path historyDirectory) {
         Dataset.Size getSize() {
-            return Dataset.Size.FULL
+            Dataset.Size size = Dataset.Size.FULL
                     .multiply(scale)
                     .withChangeRate(changesPerSecond)
                     .multiplyOrders(orderFactor);
+            return history == History.DENSE ? size.withDensePeakHours() : size;
         }
     }
 
@@ -88,9 +100,7 @@ public final class DashboardBenchmark {
         Optional<HistoryCache.Manifest> saved = cache.flatMap(HistoryCache::findManifest);
         saved.ifPresent(manifest -> clusterOptions.cluster().setBasePort(manifest.basePort()));
         long importMicros = saved.map(HistoryCache.Manifest::importMicros).orElseGet(Micros::readClock);
-        Dataset history = workload == Workload.VARIED
-                ? VariedWorkload.addDenseRange(createHistory(importMicros), getDenseDuration())
-                : createHistory(importMicros);
+        Dataset history = createHistory(importMicros, workload);
         Duration cutRetention =
                 new Settings(clusterOptions.cluster().getSettings()).get(MetadataSettings.CUT_RETENTION);
         ResourceEstimate estimate = ResourceEstimate.estimateRun(
@@ -156,7 +166,7 @@ public final class DashboardBenchmark {
             console.printLine(
                     "Machine: %d cores, shared by ClickHouse %s and the load generator in one process",
                     Runtime.getRuntime().availableProcessors(), target.readVersion());
-            Dataset history = createHistory(Micros.readClock());
+            Dataset history = createHistory(Micros.readClock(), Workload.STANDARD);
             loadHistory(target, history);
             dataset = history.withStart(Micros.readClock() - Dataset.WINDOW_MICROS);
             LiveIngest ingest;
@@ -170,8 +180,13 @@ public final class DashboardBenchmark {
         return printFigure(dataset, samples, CheckResult.EMPTY, figure);
     }
 
-    private Dataset createHistory(long nowMicros) {
-        return new Dataset(options.seed, options.getSize(), nowMicros, DashboardRun.PEAK_HOUR);
+    private Dataset createHistory(long nowMicros, Workload workload) {
+        Dataset history = new Dataset(options.seed, options.getSize(), nowMicros, DashboardRun.PEAK_HOUR);
+        if (options.history == History.DENSE) {
+            // Only varied panels compare a period with that of the week before.
+            return (workload == Workload.VARIED ? history.withDenseDay(WEEK_MICROS) : history).withDenseDay(0);
+        }
+        return workload == Workload.VARIED ? VariedWorkload.addDenseRange(history, getDenseDuration()) : history;
     }
 
     private Duration getDenseDuration() {
@@ -180,10 +195,11 @@ public final class DashboardBenchmark {
 
     /** Returns all that determines the history's rows, except the time of their import. */
     private String describeHistory(Workload workload) {
-        return "seed %d, %s, dense range %s"
+        return "seed %d, %s, %s, dense range %s"
                 .formatted(
                         options.seed,
                         options.getSize(),
+                        options.history,
                         workload == Workload.VARIED ? getDenseDuration() : Duration.ZERO);
     }
 

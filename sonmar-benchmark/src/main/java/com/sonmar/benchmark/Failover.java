@@ -3,6 +3,7 @@ package com.sonmar.benchmark;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.fault.Disturbance;
 import com.sonmar.benchmark.load.ColdStart;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
@@ -10,6 +11,7 @@ import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.LoadBalancer;
+import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.LocalCluster;
 import java.time.Duration;
@@ -17,33 +19,34 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Kills or pauses nodes and brings them back, one fault after another under continuous load. */
+/** Starts and ends faults and planned changes, one after another under continuous load. */
 public final class Failover extends Scenario {
     private static final int NORMAL_P99_MILLIS = 500;
     private static final String ROW_FORMAT = "%-36s %9s %9s %9s %7s %14s %15s";
 
-    private final List<NodeFault> faults;
+    private final List<Disturbance> faults;
     private final List<Phase> phases = new ArrayList<>();
     private @Nullable Cluster cluster;
     private @Nullable LoadBalancer loadBalancer;
 
     /** A loss or a return, and the time until the next one. Times count from the start of the measured interval. */
-    private record Phase(String label, Consumer<LocalCluster> action, long startMicros, long endMicros) {}
+    private record Phase(
+            String label, BiConsumer<LocalCluster, SonmarTarget> action, long startMicros, long endMicros) {}
 
     /** Each fault lasts for {@code downtime}, and the return is measured for the duration of {@code options}. */
-    public Failover(DashboardBenchmark.Options options, List<NodeFault> faults, Duration downtime, Console console) {
+    public Failover(DashboardBenchmark.Options options, List<Disturbance> faults, Duration downtime, Console console) {
         super(options, console);
         this.faults = faults;
-        for (NodeFault fault : faults) {
-            addPhase(fault.label(), fault::stopNodes, downtime);
-            addPhase("  return", fault::restoreNodes, options.duration());
+        for (Disturbance fault : faults) {
+            addPhase(fault.label(), (nodes, target) -> fault.startDisturbance(nodes, target, downtime), downtime);
+            addPhase("  " + fault.getEndLabel(), fault::endDisturbance, options.duration());
         }
     }
 
-    private void addPhase(String label, Consumer<LocalCluster> action, Duration duration) {
+    private void addPhase(String label, BiConsumer<LocalCluster, SonmarTarget> action, Duration duration) {
         long start = phases.isEmpty() ? 0 : phases.getLast().endMicros;
         phases.add(new Phase(label, action, start, start + Timeline.roundUpToPeriod(Micros.fromDuration(duration))));
     }
@@ -60,13 +63,14 @@ public final class Failover extends Scenario {
     @Override
     Target attachCluster(Cluster attached) {
         cluster = attached;
-        for (NodeFault fault : faults) {
-            if (fault.listNodeNames(attached.nodes().getProcesses()).isEmpty()) {
+        for (Disturbance fault : faults) {
+            if (fault.needsNodes()
+                    && fault.nodes().listNodes(attached.nodes().getProcesses()).isEmpty()) {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
                         "the fault %s selects no node of the cluster", fault.label());
             }
         }
-        if (faults.stream().noneMatch(NodeFault::selectsSingleGateway)) {
+        if (faults.stream().noneMatch(fault -> fault.nodes().hasSingleGateway())) {
             return attached.target();
         }
         loadBalancer = new LoadBalancer(
@@ -134,7 +138,7 @@ public final class Failover extends Scenario {
             Micros.sleepUntil(dueMicros);
             console.printProgress(
                     "Fault: %s, %.1f s late", phase.label.strip(), Micros.toSeconds(Micros.readClock() - dueMicros));
-            phase.action.accept(requireNonNull(cluster).nodes().getProcesses());
+            phase.action.accept(requireNonNull(cluster).nodes().getProcesses(), cluster.target());
         }
     }
 }

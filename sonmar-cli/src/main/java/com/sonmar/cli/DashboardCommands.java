@@ -4,11 +4,11 @@ import com.sonmar.benchmark.DashboardBenchmark;
 import com.sonmar.benchmark.Failover;
 import com.sonmar.benchmark.FixedRate;
 import com.sonmar.benchmark.LongTail;
-import com.sonmar.benchmark.NodeFault;
 import com.sonmar.benchmark.RateSearch;
 import com.sonmar.benchmark.clickhouse.ClickHouseTarget;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.fault.Disturbance;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import java.nio.file.Path;
@@ -72,6 +72,13 @@ final class DashboardCommands {
         Duration timeout = Duration.ofSeconds(30);
 
         @Option(
+                names = "--history",
+                paramLabel = "DENSITY",
+                description =
+                        "sparse (default), or dense: the last 26 hours and the holidays' peak hours at the live rate.")
+        DashboardBenchmark.History history = DashboardBenchmark.History.SPARSE;
+
+        @Option(
                 names = "--fill",
                 paramLabel = "SOURCE",
                 description =
@@ -105,7 +112,7 @@ final class DashboardCommands {
             checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
             double changesPerSecond =
                     Objects.requireNonNullElse(changeRate, scale * Dataset.Size.FULL.changesPerSecond());
-            checkRange("--change-rate", changesPerSecond, 1000, 10_000_000);
+            checkRange("--change-rate", changesPerSecond, 100, 10_000_000);
             return new DashboardBenchmark.Options(
                     scale,
                     changesPerSecond,
@@ -115,6 +122,7 @@ final class DashboardCommands {
                     warmUp,
                     duration,
                     timeout,
+                    history,
                     fill,
                     checkCount,
                     seed,
@@ -202,12 +210,13 @@ final class DashboardCommands {
     static final class FailoverCommand extends DashboardWorkload {
         @Option(
                 names = "--faults",
-                paramLabel = "SIGNAL:NODES",
+                paramLabel = "KIND:NODES",
                 split = ",",
                 defaultValue = "kill:log-1",
-                description = "The faults in order (default ${DEFAULT-VALUE}). SIGNAL is kill or stop. NODES is all, or"
-                        + " nodes and roles joined by +, such as log-1+metadata-1 or object-store.")
-        List<NodeFault> faults = new ArrayList<>();
+                description =
+                        "The faults in order (default ${DEFAULT-VALUE}). KIND is kill, wipe, stop, slow, restart or add. NODES is all, or"
+                                + " nodes and roles joined by +, such as log-1+metadata-1 or object-store. The fault add-column has no nodes.")
+        List<Disturbance> faults = new ArrayList<>();
 
         @Option(
                 names = "--downtime",
@@ -223,7 +232,7 @@ final class DashboardCommands {
         boolean runWorkload(Console console) {
             checkRange("--downtime in seconds", downtime.toSeconds(), 1, 3600);
             TemporaryCluster.Options clusterOptions = cluster.toOptions(DashboardBenchmark.SETTINGS);
-            faults.forEach(fault -> fault.requireNodes(clusterOptions.cluster()));
+            faults.forEach(fault -> fault.nodes().requireNodes(clusterOptions.cluster()));
             return new DashboardBenchmark(new Failover(toOptions(), faults, downtime, console))
                     .runWorkload(clusterOptions, DashboardBenchmark.Workload.STANDARD);
         }

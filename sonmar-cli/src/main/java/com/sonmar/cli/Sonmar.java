@@ -1,6 +1,6 @@
 package com.sonmar.cli;
 
-import com.sonmar.benchmark.NodeFault;
+import com.sonmar.benchmark.fault.Disturbance;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Setting;
@@ -63,7 +63,7 @@ public final class Sonmar {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Setting::parseDuration)
-                .registerConverter(NodeFault.class, NodeFault::parseLabel)
+                .registerConverter(Disturbance.class, Disturbance::parseLabel)
                 .setExecutionExceptionHandler(Sonmar::reportFailure);
     }
 

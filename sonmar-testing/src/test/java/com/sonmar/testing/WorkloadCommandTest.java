@@ -62,6 +62,14 @@ class WorkloadCommandTest {
     }
 
     @Test
+    void failoverBenchmarkReportsEachFaultAndItsEnd() {
+        assertThat(runCommand(SMALL_DASHBOARDS_RUN.replace("dashboards", "failover") + C1_ONLY
+                        + " --fill import --downtime 1s --faults add-column,wipe:worker-1"))
+                .containsPattern("(?s)panels due after.*add-column.*drop-column.*wipe:worker-1.*return")
+                .containsPattern(NO_WRONG_ANSWER);
+    }
+
+    @Test
     void ingestBenchmarkVerifiesTheRowCount() {
         assertThat(
                         runCommand(

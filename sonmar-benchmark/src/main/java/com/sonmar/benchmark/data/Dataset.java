@@ -11,6 +11,7 @@ public final class Dataset {
 
     private static final double KEYED_SHARE = 0.1;
     private static final int PEAK_HOUR_COUNT = 2;
+    private static final long DENSE_DAY_MICROS = 26 * Micros.HOUR;
 
     private final long seed;
     private final Size size;
@@ -57,6 +58,12 @@ public final class Dataset {
 
         public Size withChangeRate(double newChangesPerSecond) {
             return new Size(rowsPerPeakHour, backgroundRowCount, orderCount, newChangesPerSecond, keyedShare);
+        }
+
+        /** Gives the holidays' peak hours the live event rate. */
+        public Size withDensePeakHours() {
+            long rowCount = (long) (changesPerSecond * (1 - keyedShare) * Micros.toSeconds(Micros.HOUR));
+            return new Size(rowCount, backgroundRowCount, orderCount, changesPerSecond, keyedShare);
         }
 
         public Size multiply(double scale) {
@@ -131,6 +138,11 @@ public final class Dataset {
         Dataset result = new Dataset(this, startMicros);
         result.addDenseEvents(start, end);
         return result;
+    }
+
+    /** Returns this dataset with events at the live rate in the 26 hours that end {@code ageMicros} before the history does. */
+    public Dataset withDenseDay(long ageMicros) {
+        return withDenseEvents(historyEndMicros - ageMicros - DENSE_DAY_MICROS, historyEndMicros - ageMicros);
     }
 
     public long getSeed() {

@@ -35,6 +35,19 @@ class DatasetTest {
     }
 
     @Test
+    void denseHistoryHasTheLiveRate() {
+        Dataset.Size size = new Dataset.Size(1, 0, 1, 1000).withDensePeakHours();
+        Dataset dense = new Dataset(1, size, NOW, 12).withDenseDay(0);
+
+        assertThat(dense.listHistory(Table.EVENTS).stream()
+                        .mapToLong(RowChunk::rowCount)
+                        .sum())
+                .isEqualTo(900L * 3600 * (2 * 81 + 26));
+        assertThat(dense.listHistory(Table.EVENTS).getLast().maxTimeMicros())
+                .isBetween(dense.getHistoryEnd() - Micros.SECOND, dense.getHistoryEnd());
+    }
+
+    @Test
     void onePercentOfEventsAreLateAndStoresAreSkewed() {
         Rows rows = new Rows(Table.EVENTS, CHANGE_COUNT);
         IntStream.range(0, CHANGE_COUNT)
