@@ -10,6 +10,7 @@ import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -32,6 +33,7 @@ final class ViewRouter {
     private static final long MAX_SEED_BYTES = 32 << 20;
 
     private final CacheClient cache;
+    private final PanelIds panelIds = new PanelIds();
     private final LatestRows latestRows = new LatestRows();
     private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -68,15 +70,24 @@ final class ViewRouter {
         if (isKeyLookup(fragment)) {
             return CacheResult.of(CacheOutcome.KEY_LOOKUP);
         }
-        if (!(ViewPlan.create(fragment).orElse(null) instanceof ViewPlan plan)) {
+        PanelTemplate.Split split = PanelTemplate.splitFragment(fragment);
+        if (!(panelIds.findId(split.template()).orElse(null) instanceof PanelIds.PanelId id)) {
             return CacheResult.of(CacheOutcome.DEPENDS_ON_STATEMENT);
         }
-        int placementKey = plan.computePlacementKey();
-        CacheRequest.Refresh request = createRequest(cut, fragment, null);
-        CacheResult result = cache.refreshView(request, placementKey, budget);
+        int placementKey = id.placementKey();
+        CacheRequest.PanelRefresh request = new CacheRequest.PanelRefresh(
+                cut,
+                id.digest(),
+                split.template(),
+                split.times(),
+                fragment.context().nowMicros(),
+                CacheRequest.Effort.LOAD_ROWS);
+        CacheResult result =
+                cache.refreshView(id.isNew() ? request : request.withoutTemplate(), request, placementKey, budget);
         if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
             return result;
         }
+        ViewPlan plan = ViewPlan.create(fragment).orElseThrow();
         ViewKey key = plan.createKey();
         if (oversizedSeeds.getIfPresent(key) != null) {
             return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);

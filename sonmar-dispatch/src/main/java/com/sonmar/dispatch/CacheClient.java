@@ -23,12 +23,20 @@ public final class CacheClient {
     private final WorkerClient workers;
     private final WorkerDirectory directory;
 
+    private record Route(Member worker, Member standby, Attempt attempt, MemoryBudget budget) {}
+
     public CacheClient(WorkerClient workers) {
         this.workers = workers;
         directory = workers.getDirectory();
     }
 
-    public CacheResult refreshView(CacheRequest.Refresh request, int placementKey, MemoryBudget budget) {
+    public CacheResult refreshView(CacheRequest.ViewRead request, int placementKey, MemoryBudget budget) {
+        return refreshView(request, request, placementKey, budget);
+    }
+
+    /** A worker that answers {@link CacheOutcome#UNKNOWN_PANEL} to {@code shortRequest} gets the equivalent {@code request}. */
+    public CacheResult refreshView(
+            CacheRequest.ViewRead shortRequest, CacheRequest.ViewRead request, int placementKey, MemoryBudget budget) {
         for (Attempt attempt = Attempt.FIRST; ; ) {
             List<Member> owners =
                     directory.getAssignment().listViewOwners(placementKey, directory::isAvailable, System.nanoTime());
@@ -36,18 +44,17 @@ public final class CacheClient {
             try {
                 for (int index = 0; owners.size() > 1 && index < owners.size(); index++) {
                     worker = owners.get(index);
-                    CacheResult result = callWithHedge(
-                            worker,
-                            owners.get((index + 1) % owners.size()),
-                            request.withEffort(CacheRequest.Effort.RESIDENT_ROWS),
-                            attempt,
-                            budget);
+                    CacheResult result = callOwner(
+                            new Route(worker, owners.get((index + 1) % owners.size()), attempt, budget),
+                            shortRequest.withEffort(CacheRequest.Effort.RESIDENT_ROWS),
+                            request.withEffort(CacheRequest.Effort.RESIDENT_ROWS));
                     if (index == 0 ? result.getOutcome() != CacheOutcome.COLD : result.hasOutput()) {
                         return result;
                     }
                 }
                 worker = owners.getFirst();
-                return callWithHedge(worker, owners.get(1 % owners.size()), request, attempt, budget);
+                return callOwner(
+                        new Route(worker, owners.get(1 % owners.size()), attempt, budget), shortRequest, request);
             } catch (SonmarException e) {
                 attempt = workers.prepareRetry(worker, attempt, e);
             }
@@ -59,19 +66,24 @@ public final class CacheClient {
         return !directory.getAssignment().findGroup(worker).isComplete(member -> !directory.isSilent(member));
     }
 
-    private CacheResult callWithHedge(
-            Member worker, Member standby, CacheRequest.Refresh request, Attempt attempt, MemoryBudget budget) {
-        WorkerClient.CacheCall call = workers.startCacheCall(worker, request, attempt);
+    private CacheResult callOwner(Route route, CacheRequest.ViewRead shortRequest, CacheRequest.ViewRead request) {
+        CacheResult result = callWithHedge(route, shortRequest, request);
+        return result.getOutcome() == CacheOutcome.UNKNOWN_PANEL ? callWithHedge(route, request, request) : result;
+    }
+
+    private CacheResult callWithHedge(Route route, CacheRequest.ViewRead request, CacheRequest.ViewRead hedge) {
+        WorkerClient.CacheCall call = workers.startCacheCall(route.worker, request, route.attempt);
+        boolean hasSeed = request instanceof CacheRequest.Refresh refresh && refresh.seed() != null;
         return Hedging.runCall(
                 call.getFirstReply(),
-                () -> call.awaitResult(budget),
-                () -> request.seed() == null && !standby.equals(worker) && hasSilentMember(worker),
-                () -> callStandby(worker, standby, request, budget));
+                () -> call.awaitResult(route.budget),
+                () -> !hasSeed && !route.standby.equals(route.worker) && hasSilentMember(route.worker),
+                () -> callStandby(route.worker, route.standby, hedge, route.budget));
     }
 
     /** A first execution costs more than a refresh, so the standby computes one only if the pause of {@code worker} continues. */
     private Optional<CacheResult> callStandby(
-            Member worker, Member standby, CacheRequest.Refresh request, MemoryBudget budget) {
+            Member worker, Member standby, CacheRequest.ViewRead request, MemoryBudget budget) {
         CacheResult result = workers.startCacheCall(
                         standby, request.withEffort(CacheRequest.Effort.EXISTING_VIEW), Attempt.FIRST)
                 .awaitResult(budget);

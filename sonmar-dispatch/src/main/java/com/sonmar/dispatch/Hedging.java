@@ -2,13 +2,11 @@ package com.sonmar.dispatch;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.rpc.CoarseTimeouts;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -29,7 +27,10 @@ final class Hedging {
      * @param hedge runs at most once, and returns nothing if the other worker cannot answer
      */
     static <R> R runCall(
-            Future<?> firstReply, Supplier<R> primary, BooleanSupplier needsHedge, Supplier<Optional<R>> hedge) {
+            CompletableFuture<?> firstReply,
+            Supplier<R> primary,
+            BooleanSupplier needsHedge,
+            Supplier<Optional<R>> hedge) {
         if (!isLate(firstReply)) {
             return primary.get();
         }
@@ -49,16 +50,10 @@ final class Hedging {
     }
 
     /** The reader of {@code reply} handles its failure and an interrupt, and cancels the request. */
-    private static boolean isLate(Future<?> reply) {
+    private static boolean isLate(CompletableFuture<?> reply) {
         try {
-            reply.get(DELAY.toNanos(), TimeUnit.NANOSECONDS);
-            return false;
-        } catch (TimeoutException _) {
-            return true;
-        } catch (ExecutionException _) {
-            return false;
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+            return Futures.getResult(CoarseTimeouts.completeOnTimeout(reply.handle((_, _) -> false), true, DELAY));
+        } catch (SonmarException _) {
             return false;
         }
     }

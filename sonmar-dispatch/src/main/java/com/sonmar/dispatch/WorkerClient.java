@@ -257,7 +257,7 @@ public final class WorkerClient {
                     attempt);
         }
 
-        Future<?> getFirstReply() {
+        CompletableFuture<?> getFirstReply() {
             return firstPage;
         }
 

@@ -107,6 +107,7 @@ public final class FragmentCache implements AutoCloseable {
      */
     public CacheResult handleRequest(CacheRequest request, MemoryBudget resultMemory) {
         return CacheResult.catchFailure(() -> switch (request) {
+            case CacheRequest.PanelRefresh refresh -> views.refreshPanel(refresh, resultMemory);
             case CacheRequest.Refresh refresh
             when refresh.fragment().output() instanceof FragmentOutput.PartialAggregate ->
                 views.refreshView(refresh, resultMemory);

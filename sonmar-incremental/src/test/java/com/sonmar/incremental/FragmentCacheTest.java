@@ -10,9 +10,11 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
@@ -26,9 +28,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -217,6 +221,38 @@ class FragmentCacheTest {
         assertThat(outcomes.getLast()).isEqualTo(CacheOutcome.REFRESHED);
         assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
         assertThat(result.summary().readRowCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t >= now() - interval '1 minute'", "t > ? - interval '1 minute' AND t <= ?", "? > t"})
+    void preparedPanelIsRefreshedByItsIdAndItsTimes(String window) {
+        String panel =
+                "SELECT channel, sum(amount) FROM orders WHERE %s AND store = 1 GROUP BY 1 HAVING count(*) > 1 ORDER BY 2 LIMIT 3"
+                        .formatted(window);
+        Set<PanelTemplate> templates = new HashSet<>();
+        for (int step = 0; step < 5; step++) {
+            long nowMicros = NOW + step * SECOND;
+            writeRandomRows(nowMicros, 50);
+            tables.checkQuery(fillLiterals(panel, nowMicros), nowMicros, tables.getPositions(), (cut, fragment) -> {
+                PanelTemplate.Split split = PanelTemplate.splitFragment(fragment);
+                CacheRequest.PanelRefresh request = new CacheRequest.PanelRefresh(
+                        cut,
+                        ByteString.ofUtf8("id"),
+                        split.template(),
+                        split.times(),
+                        nowMicros,
+                        CacheRequest.Effort.LOAD_ROWS);
+                CacheResult result = worker.handleRequest(request.withoutTemplate());
+                if (templates.add(split.template())) {
+                    assertThat(result.getOutcome()).isEqualTo(CacheOutcome.UNKNOWN_PANEL);
+                    worker.handleRequest(request);
+                    result = worker.handleRequest(request);
+                }
+                assertThat(result.hasOutput()).isTrue();
+                return result.batches();
+            });
+        }
+        assertThat(templates).hasSize(1);
     }
 
     @Test

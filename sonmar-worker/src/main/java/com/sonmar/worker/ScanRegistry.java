@@ -10,6 +10,7 @@ import com.sonmar.dispatch.WorkerProtocol.BlockPage;
 import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
 import com.sonmar.dispatch.WorkerProtocol.ScanPage;
 import com.sonmar.execution.exchange.ShuffleBuffer;
+import com.sonmar.rpc.CoarseTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,8 +93,8 @@ final class ScanRegistry implements AutoCloseable {
 
         CompletableFuture<ScanPage> poll() {
             lastPollNanos = System.nanoTime();
-            return result.thenApply(Optional::of)
-                    .completeOnTimeout(Optional.empty(), WorkerProtocol.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+            return CoarseTimeouts.completeOnTimeout(
+                            result.thenApply(Optional::of), Optional.<ScanResult>empty(), WorkerProtocol.POLL_WAIT)
                     .thenApply(finished ->
                             finished.map(this::takePage).orElseGet(() -> new ScanPage(List.of(), spilledBytes)))
                     .whenComplete((page, failure) -> {

@@ -17,6 +17,7 @@ public enum CacheOutcome {
     NOT_AGGREGATE(false, "the stage returns rows of a large table"),
     KEY_LOOKUP(false, "the stage looks up primary keys"),
     DEPENDS_ON_STATEMENT(false, "an expression reads a hidden column, or depends on the cut or the session"),
+    UNKNOWN_PANEL(false, "the worker lacks the prepared panel"),
     FIRST_EXECUTION(false, "the first execution"),
     TOO_MANY_ROWS(false, "the rows do not fit in a worker's memory"),
     COLD(false, "the worker is loading the rows"),

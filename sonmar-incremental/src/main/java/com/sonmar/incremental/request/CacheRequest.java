@@ -1,7 +1,9 @@
 package com.sonmar.incremental.request;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,13 @@ public sealed interface CacheRequest {
     /** A worker keeps a whole copy of a table with at most this many rows. */
     long SMALL_TABLE_ROW_COUNT = 20_000;
 
+    /** From a gateway to a view's owner. */
+    sealed interface ViewRead extends CacheRequest {
+        ViewRead withEffort(Effort newEffort);
+    }
+
     /**
-     * From a gateway to a view's owner: the output of an aggregating fragment, or of any fragment of a small table.
+     * The output of an aggregating fragment, or of any fragment of a small table.
      *
      * @param seed the view's states at the cut, if the gateway has scanned them
      */
@@ -20,9 +27,34 @@ public sealed interface CacheRequest {
             TableCut cut,
             Fragment fragment,
             Effort effort,
-            @Nullable List<Batch> seed) implements CacheRequest {
+            @Nullable List<Batch> seed) implements ViewRead {
+        @Override
         public Refresh withEffort(Effort newEffort) {
             return new Refresh(cut, fragment, newEffort, seed);
+        }
+    }
+
+    /**
+     * Like {@link Refresh}, for a template that the worker analyzes only once.
+     *
+     * @param panelId the SHA-256 of the template
+     * @param template if null, a worker that lacks it answers {@link CacheOutcome#UNKNOWN_PANEL}
+     */
+    record PanelRefresh(
+            TableCut cut,
+            ByteString panelId,
+            @Nullable PanelTemplate template,
+            TimeRanges times,
+            long nowMicros,
+            Effort effort)
+            implements ViewRead {
+        @Override
+        public PanelRefresh withEffort(Effort newEffort) {
+            return new PanelRefresh(cut, panelId, template, times, nowMicros, newEffort);
+        }
+
+        public PanelRefresh withoutTemplate() {
+            return new PanelRefresh(cut, panelId, null, times, nowMicros, effort);
         }
     }
 

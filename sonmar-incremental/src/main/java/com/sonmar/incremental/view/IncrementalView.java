@@ -41,7 +41,6 @@ final class IncrementalView {
     private static final long MAX_COPIED_BYTES = 16 << 20;
 
     private final ViewKey key;
-    private final int placementKey;
 
     /** What the view retains even without a state. The versions of one key have equal join sides and constants. */
     private final long planBytes;
@@ -80,7 +79,6 @@ final class IncrementalView {
         this.growthListener = growthListener;
         this.key = key;
         this.version = version;
-        placementKey = version.plan.computePlacementKey();
         planBytes = FIXED_BYTES + version.plan.estimateSizeInBytes();
         sizeInBytes = planBytes;
     }
@@ -90,7 +88,7 @@ final class IncrementalView {
     }
 
     int getPlacementKey() {
-        return placementKey;
+        return key.placementKey();
     }
 
     Version getVersion() {

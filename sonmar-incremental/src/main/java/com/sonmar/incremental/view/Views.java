@@ -7,10 +7,13 @@ import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.memory.PoolExhaustedException;
+import com.sonmar.incremental.plan.PanelTemplate;
+import com.sonmar.incremental.plan.PreparedPanel;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -63,6 +66,10 @@ public final class Views {
             .expireAfterWrite(REJECTION_PERIOD)
             .build();
 
+    /** A panel is kept by its views, which account for its memory. */
+    private final Cache<ByteString, PreparedPanel> panelsById =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
     /** {@code pool} is for everything but the states: deltas, copies and checkpoints. */
     public Views(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, long maxStateBytes, Executor threads) {
         this.peers = peers;
@@ -77,14 +84,33 @@ public final class Views {
     public CacheResult refreshView(CacheRequest.Refresh request, MemoryBudget memory) {
         IncrementalView.Version target =
                 new IncrementalView.Version(ViewPlan.create(request.fragment()).orElseThrow(), request.cut());
-        ViewKey key = target.plan().createKey();
         if (request.seed() instanceof List<Batch> seed) {
-            IncrementalView view = registry.getOrCreateView(key, target);
+            IncrementalView view = registry.getOrCreateView(target.plan().createKey(), target);
             return runRequest(view, memory, phase -> seedView(view, target, seed, phase));
         }
+        return refreshView(target, request.effort(), memory);
+    }
+
+    /** Like {@link #refreshView(CacheRequest.Refresh, MemoryBudget)}. */
+    public CacheResult refreshPanel(CacheRequest.PanelRefresh request, MemoryBudget memory) {
+        PreparedPanel panel = request.template() instanceof PanelTemplate template
+                ? panelsById.get(
+                        request.panelId(), _ -> PreparedPanel.create(template).orElseThrow())
+                : panelsById.getIfPresent(request.panelId());
+        return panel == null
+                ? CacheResult.of(CacheOutcome.UNKNOWN_PANEL)
+                : refreshView(
+                        new IncrementalView.Version(
+                                panel.bindWindow(request.times(), request.nowMicros()), request.cut()),
+                        request.effort(),
+                        memory);
+    }
+
+    private CacheResult refreshView(IncrementalView.Version target, CacheRequest.Effort effort, MemoryBudget memory) {
+        ViewKey key = target.plan().createKey();
         long deadlineNanos = System.nanoTime() + MEMORY_TIMEOUT.toNanos();
         while (true) {
-            CacheResult result = attemptRefresh(key, target, request.effort(), memory);
+            CacheResult result = attemptRefresh(key, target, effort, memory);
             if (result.getOutcome() != CacheOutcome.MEMORY_IN_USE
                     || System.nanoTime() - deadlineNanos >= 0
                     || registry.findView(key, target.plan())
