@@ -101,6 +101,7 @@ final class SmallTables {
                                 cut.listShards(),
                                 copy.columns,
                                 Long.MAX_VALUE,
+                                _ -> true,
                                 context.scheduler()::runInBackground));
         return CacheResult.of(CacheOutcome.SMALL_TABLE);
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Searches one file for keys. The footer's bounds select the row groups, so only those that may have a key are indexed. The file gets a
  * Bloom filter once its searches mostly fail, which means that its key range overlaps others. Thread-safe.
  */
-final class FileSearcher {
+public final class FileSearcher {
     /** A failed search costs about as much as adding this many keys to a filter. */
     private static final int FILTER_KEYS_PER_MISS = 16;
 
@@ -51,7 +51,12 @@ final class FileSearcher {
         fileRange = ranges.stream().reduce(IntegerRange.EMPTY, IntegerRange::merge);
     }
 
-    void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
+    public List<RowGroup> getRowGroups() {
+        return rowGroups;
+    }
+
+    /** Passes on each key that the file has, also in a deleted row. */
+    public void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
         ProbeBatch batch = new ProbeBatch(keys.size());
         List<CompletableFuture<RowGroupKeys>> loads = new ArrayList<>(Collections.nCopies(rowGroups.size(), null));
         KeyBloomFilter filter = null;
@@ -76,7 +81,7 @@ final class FileSearcher {
     }
 
     /** Indexes all row groups, one at a time, or keeps their indexes from expiring. */
-    void loadIndexes() {
+    public void loadIndexes() {
         rowGroups.forEach(rowGroup -> Futures.getResult(cache.loadKeys(table, file, rowGroup)));
     }
 

@@ -10,6 +10,7 @@ import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,13 @@ final class KeyIndexCache {
     private final MemoryAccount heap = MemoryTree.PROCESS.getAccount(MemoryUse.KEY_INDEXES);
     private final AsyncCache<Key, KeyIndex> indexes;
 
-    private record Key(String path, int rowGroupIndex) {}
+    /** @param column null, except for one of the {@link VersionColumns} */
+    private record Key(
+            String path, int rowGroupIndex, @Nullable Column column) {
+        Key(String path, int rowGroupIndex) {
+            this(path, rowGroupIndex, null);
+        }
+    }
 
     KeyIndexCache(ArchiveReader reader, SpillableMemory memory, long maxBytes) {
         this.reader = reader;
@@ -61,6 +68,19 @@ final class KeyIndexCache {
         return filter.state() == CompletableFuture.State.SUCCESS ? (KeyBloomFilter) filter.resultNow() : null;
     }
 
+    @Nullable
+    KeyIndex findColumn(ArchiveFile file, RowGroup rowGroup, Column column) {
+        return indexes.synchronous().getIfPresent(toKey(file, rowGroup, column));
+    }
+
+    void putColumn(ArchiveFile file, RowGroup rowGroup, Column column, KeyIndex copy) {
+        indexes.synchronous().put(toKey(file, rowGroup, column), copy);
+    }
+
+    SpillableMemory getMemory() {
+        return memory;
+    }
+
     void evictFile(ArchiveFile file, int rowGroupCount) {
         for (int index = FILTER_INDEX; index < rowGroupCount; index++) {
             indexes.synchronous().invalidate(new Key(file.path(), index));
@@ -75,6 +95,11 @@ final class KeyIndexCache {
                 .orElseThrow()
                 .weightedSize()
                 .orElseThrow();
+    }
+
+    /** A renamed column keeps its copy. */
+    private static Key toKey(ArchiveFile file, RowGroup rowGroup, Column column) {
+        return new Key(file.path(), rowGroup.index(), new Column(column.id(), "", column.type(), true));
     }
 
     private CompletableFuture<KeyIndex> loadIndex(Key key, Supplier<KeyIndex> builder) {

@@ -109,11 +109,6 @@ public final class KeyLocator {
         getSearcher(table, file).matchKeys(keys, consumer);
     }
 
-    /** Indexes a file ahead of its first use, or keeps its indexes from expiring. */
-    public void loadIndex(TableDefinition table, ArchiveFile file) {
-        getSearcher(table, file).loadIndexes();
-    }
-
     /** Frees the indexes of a file that has left the table. */
     public void evictFile(ArchiveFile file) {
         if (searchers.synchronous().asMap().remove(file.path()) instanceof FileSearcher searcher) {
@@ -126,7 +121,11 @@ public final class KeyLocator {
         return indexes.getSizeInBytes();
     }
 
-    private FileSearcher getSearcher(TableDefinition table, ArchiveFile file) {
+    KeyIndexCache getIndexes() {
+        return indexes;
+    }
+
+    public FileSearcher getSearcher(TableDefinition table, ArchiveFile file) {
         return Futures.getResult(searchers.get(file.path(), _ -> new FileSearcher(table, file, reader, indexes)));
     }
 }

@@ -1,8 +1,5 @@
 package com.sonmar.union;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.primitives.Longs;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
@@ -10,35 +7,25 @@ import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.metadata.TableEntry;
-import com.sonmar.union.tail.RemovedRows;
 import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -53,24 +40,14 @@ public final class ChangeReader {
     private final TailStore tails;
     private final ArchiveReader reader;
     private final ColumnCache cache;
-    private final KeyLocator locator;
-
-    /** Nearly every change reads another row group, so its columns are found with one lookup. The collector may free them at any time. */
-    private final Cache<Projection, Cache<RowGroupKey, List<ColumnBlocks>>> recentRowGroups = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .expireAfterWrite(Duration.ofSeconds(10))
-            .build();
-
-    private record Projection(TableDefinition table, List<Integer> columns) {}
-
-    private record RowGroupKey(String path, int index) {}
+    private final VersionReader versions;
 
     public ChangeReader(Archive archive, TailStore tails, ArchiveReader reader, ColumnCache cache, KeyLocator locator) {
         this.archive = archive;
         this.tails = tails;
         this.reader = reader;
         this.cache = cache;
-        this.locator = locator;
+        versions = new VersionReader(reader, cache, locator);
     }
 
     /**
@@ -110,7 +87,7 @@ public final class ChangeReader {
         return new Changes(
                 rows,
                 candidates,
-                files -> readArchivedVersions(table.definition(), files, unresolved, columns, excessListener));
+                files -> versions.readVersions(table.definition(), files, unresolved, columns, excessListener));
     }
 
     /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */
@@ -124,12 +101,13 @@ public final class ChangeReader {
                         .toList());
     }
 
-    /** Caches the columns, deletion vectors and key indexes of a table's newest files, until they have {@code maxRowCount} rows. */
+    /** Caches the columns, deletion vectors and key indexes of a table's newest files that satisfy {@code isNeeded}, until they have {@code maxRowCount} rows. */
     public void preloadFiles(
             TableEntry table,
             List<Integer> shards,
             List<Integer> columns,
             long maxRowCount,
+            Predicate<ArchiveFile> isNeeded,
             Consumer<Supplier<?>> stepRunner) {
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         List<FileGroup> groups = snapshot.getGroups().stream()
@@ -141,7 +119,8 @@ public final class ChangeReader {
                 for (ArchiveFile file :
                         snapshot.listFiles(groups.get(index), Long.MAX_VALUE).reversed()) {
                     if ((file.shard() == ArchiveFile.ANY_SHARD || shards.contains(file.shard()))
-                            && rowCount < maxRowCount) {
+                            && rowCount < maxRowCount
+                            && isNeeded.test(file)) {
                         rowCount += file.rowCount();
                         tasks.submit(() -> preloadFile(table.definition(), file, columns, stepRunner));
                     }
@@ -153,10 +132,11 @@ public final class ChangeReader {
 
     private void preloadFile(
             TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Supplier<?>> stepRunner) {
-        reader.loadDeletedRows(file);
         if (table.isKeyed()) {
-            locator.loadIndex(table, file);
+            versions.preloadFile(table, file, columns, stepRunner);
+            return;
         }
+        reader.loadDeletedRows(file);
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
             try (MemoryReservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
                 stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));
@@ -174,107 +154,5 @@ public final class ChangeReader {
         return archive.loadSnapshot(table).planFiles(bounds).stream()
                 .filter(file -> shardNumbers.contains(file.shard()))
                 .toList();
-    }
-
-    private List<EncodedBatch> readArchivedVersions(
-            TableDefinition definition,
-            List<ArchiveFile> candidates,
-            List<TailChanges> shards,
-            List<Integer> columns,
-            LongConsumer excessListener) {
-        Map<Integer, List<ArchiveFile>> filesByShard =
-                candidates.stream().collect(Collectors.groupingBy(ArchiveFile::shard));
-        Cache<RowGroupKey, List<ColumnBlocks>> rowGroups = recentRowGroups.get(
-                new Projection(definition, columns),
-                _ -> Caffeine.newBuilder().executor(Runnable::run).weakValues().build());
-        BiFunction<ArchiveFile, RowGroup, List<ColumnBlocks>> columnReader = (file, rowGroup) -> {
-            RowGroupKey key = new RowGroupKey(file.path(), rowGroup.index());
-            List<ColumnBlocks> blocks = rowGroups.getIfPresent(key);
-            if (blocks == null) {
-                blocks = cache.fetchColumns(definition, file, rowGroup, columns, ColumnCache.Access.LOOKUP)
-                        .get();
-                rowGroups.put(key, blocks);
-            }
-            return blocks;
-        };
-        Queue<EncodedBatch> versions = new ConcurrentLinkedQueue<>();
-        try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_FILE_COUNT)) {
-            for (TailChanges changes : shards) {
-                if (filesByShard.get(changes.getShard()) instanceof List<ArchiveFile> files) {
-                    tasks.submit(() -> {
-                        RemovedRows removedRows =
-                                new RemovedRows(definition, columns, changes.getShard(), excessListener);
-                        files.forEach(file -> readRows(
-                                definition,
-                                file,
-                                findLiveRows(definition, file, changes),
-                                columns,
-                                columnReader,
-                                removedRows));
-                        versions.addAll(removedRows.finishBatches());
-                    });
-                }
-            }
-            tasks.awaitCompletion();
-        }
-        return List.copyOf(versions);
-    }
-
-    /** Returns the position of the change that supersedes each row. */
-    private NavigableMap<Integer, Long> findLiveRows(TableDefinition table, ArchiveFile file, TailChanges changes) {
-        NavigableMap<Integer, Long> positionsByRow = new TreeMap<>();
-        for (KeyChanges keys : changes.getFirstChanges()) {
-            locator.matchKeys(
-                    table, file, keys.keys(), (index, row) -> positionsByRow.put(row, keys.positions()[index]));
-        }
-        if (!positionsByRow.isEmpty()) {
-            positionsByRow.keySet().removeIf(reader.loadDeletedRows(file)::contains);
-        }
-        return positionsByRow;
-    }
-
-    private void readRows(
-            TableDefinition table,
-            ArchiveFile file,
-            NavigableMap<Integer, Long> positionsByRow,
-            List<Integer> columns,
-            BiFunction<ArchiveFile, RowGroup, List<ColumnBlocks>> columnReader,
-            RemovedRows output) {
-        if (positionsByRow.isEmpty()) {
-            return;
-        }
-        for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
-            if (!positionsByRow.isEmpty() && positionsByRow.firstKey() < rowGroup.firstRow() + rowGroup.rowCount()) {
-                try (MemoryReservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
-                    readVersions(rowGroup, columnReader.apply(file, rowGroup), positionsByRow, output);
-                }
-            }
-        }
-    }
-
-    /** Removes the rows of {@code rowGroup} from the start of {@code positionsByRow}, and adds them to {@code output}. */
-    private static void readVersions(
-            RowGroup rowGroup,
-            List<ColumnBlocks> blocks,
-            NavigableMap<Integer, Long> positionsByRow,
-            RemovedRows output) {
-        int endRow = rowGroup.firstRow() + rowGroup.rowCount();
-        while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
-            int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
-            int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
-            int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);
-            Map<Integer, Long> matches = positionsByRow.headMap(firstRow + rowCount);
-            int[] rows =
-                    matches.keySet().stream().mapToInt(row -> row - firstRow).toArray();
-            output.addVersions(
-                    new EncodedBatch(
-                            blocks.stream()
-                                    .map(column -> column.getBlock(block, rowCount))
-                                    .toList(),
-                            rows,
-                            rows.length),
-                    Longs.toArray(matches.values()));
-            matches.clear();
-        }
     }
 }

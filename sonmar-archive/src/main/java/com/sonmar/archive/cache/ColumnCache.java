@@ -61,6 +61,9 @@ public final class ColumnCache implements AutoCloseable {
         LOOKUP,
         /** The columns displace others only if they are read again. */
         SCAN,
+        /** The caller keeps a converted copy, so only the disk keeps the chunks. */
+        COPY,
+
         /** The caller keeps its own copy, so the cache keeps none. */
         ONCE
     }
@@ -133,6 +136,14 @@ public final class ColumnCache implements AutoCloseable {
         };
     }
 
+    /** Returns a result of {@link #fetchColumns} as blocks on the heap, or null if it is too large to convert. */
+    public static @Nullable PackedBlocks convertColumn(ColumnBlocks column, int rowCount) {
+        if (column instanceof PackedBlocks blocks) {
+            return blocks;
+        }
+        return isOversized(column) ? null : PackedBlocks.convertColumn(column, rowCount, MAX_CONVERTED_BYTES);
+    }
+
     @Override
     public void close() {
         disk.close();
@@ -140,7 +151,7 @@ public final class ColumnCache implements AutoCloseable {
 
     /** Returns the converted column if the heap admits it, and otherwise {@code chunk}. */
     private ColumnBlocks offerColumn(Key key, ColumnBlocks chunk, int rowCount, Access access) {
-        if (chunk instanceof ChunkBlocks pages && pages.getUncompressedLength() > MAX_CONVERTED_BYTES) {
+        if (isOversized(chunk)) {
             return chunk;
         }
         boolean isAdmitted = switch (access) {
@@ -148,14 +159,18 @@ public final class ColumnCache implements AutoCloseable {
             case SCAN ->
                 heapMisses.recordMiss(key, (long) ESTIMATED_BYTES_PER_ROW * rowCount)
                         && (!heap.isNearlyFull() || ThreadLocalRandom.current().nextDouble() < REPLACEMENT_PROBABILITY);
-            case ONCE -> false;
+            case COPY, ONCE -> false;
         };
-        PackedBlocks blocks = isAdmitted ? PackedBlocks.convertColumn(chunk, rowCount, MAX_CONVERTED_BYTES) : null;
+        PackedBlocks blocks = isAdmitted ? convertColumn(chunk, rowCount) : null;
         if (blocks == null) {
             return chunk;
         }
         heap.putColumn(key, blocks, access);
         return blocks;
+    }
+
+    private static boolean isOversized(ColumnBlocks column) {
+        return column instanceof ChunkBlocks pages && pages.getUncompressedLength() > MAX_CONVERTED_BYTES;
     }
 
     private static Key createKey(TableDefinition table, ArchiveFile file, RowGroup rowGroup, int column) {
@@ -178,7 +193,7 @@ public final class ColumnCache implements AutoCloseable {
         @Override
         public void offerChunk(LocalChunks.Key key, byte[] bytes) {
             boolean isAdmitted = switch (access) {
-                case LOOKUP -> true;
+                case LOOKUP, COPY -> true;
                 case SCAN -> disk.hasUnusedSpace(bytes.length) || diskMisses.recordMiss(key, bytes.length);
                 case ONCE -> false;
             };

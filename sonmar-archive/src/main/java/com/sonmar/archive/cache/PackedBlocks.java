@@ -9,7 +9,9 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
+import com.sonmar.common.memory.SpillableMemory;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * page, a block needs no decompression and each of its rows can be read by itself. The bytes start with a directory of
  * each block's offset and summary.
  */
-record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
+public record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
     private static final int START_OFFSET = LongSummary.BYTES;
     private static final int DIRECTORY_ENTRY_BYTES = START_OFFSET + Integer.BYTES;
 
@@ -30,6 +32,13 @@ record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
     public EncodedColumn getBlock(int block, int rowCount) {
         return new StoredColumn(
                 bytes, bytes.getInt(block * DIRECTORY_ENTRY_BYTES + START_OFFSET), rowCount, getSummary(block));
+    }
+
+    /** Copies blocks that are on the heap. */
+    public PackedBlocks copyOffHeap(SpillableMemory memory) {
+        return new PackedBlocks(memory.allocateImmutable(bytes.array(), bytes.capacity())
+                .asByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN));
     }
 
     /** Returns null as soon as the blocks so far predict more than {@code maxBytes}. */

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public final class StoredColumn implements EncodedColumn {
                     bytes.slice(offset, bytes.limit() - offset).order(ByteOrder.LITTLE_ENDIAN), rowCount);
         }
         return opened.decodeRows(count == rowCount ? null : rows, count, pool);
+    }
+
+    @Override
+    public boolean tryAppendRows(int[] rows, int count, VectorBuilder output) {
+        return bytes.order() == ByteOrder.LITTLE_ENDIAN
+                && ScatteredRows.tryAppendRows(bytes, offset, rows, count, output);
     }
 
     @Override

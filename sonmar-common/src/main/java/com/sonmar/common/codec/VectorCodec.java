@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one column: bit-packed integers, dictionaries, and Zstandard for the remaining text. */
 public final class VectorCodec {
-    private static final int LONGS = 0;
-    private static final int DOUBLES = 1;
+    static final int LONGS = 0;
+    static final int DOUBLES = 1;
     private static final int BYTES = 2;
-    private static final int DICTIONARY = 3;
+    static final int DICTIONARY = 3;
     private static final int OBJECTS = 4;
 
     // These two occur only in the transient layout.

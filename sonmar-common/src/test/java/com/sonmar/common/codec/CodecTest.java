@@ -97,6 +97,44 @@ class CodecTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(VectorCodec.Layout.class)
+    void scatteredRowsEqualDecodedRows(VectorCodec.Layout layout) {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 2000; trial++) {
+            int rowCount = random.nextInt(200, 1000);
+            long mask = trial % 65 == 0 ? 0 : -1L >>> -(trial % 65);
+            int entryCount = random.nextInt(1, 80);
+            int maxLength = random.nextInt(1, 50);
+            DataType type =
+                    List.of(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT).get(trial % 3);
+            Vector vector = createVector(
+                    type, rowCount, random, random.nextInt(3) * 0.3, () -> switch (type.getRepresentation()) {
+                        case LONG -> (Object) ((random.nextLong() & mask) - 5);
+                        case DOUBLE -> (Object) random.nextDouble();
+                        default -> {
+                            int entry = random.nextInt(entryCount);
+                            yield ByteString.ofUtf8(
+                                    Character.toString('!' + entry).repeat(entry % maxLength));
+                        }
+                    });
+            ByteSink sink = new ByteSink(1);
+            sink.putInt(-1);
+            VectorCodec.write(vector, layout, sink);
+            int[] rows = {0, random.nextInt(1, rowCount - 1), rowCount - 1};
+            VectorBuilder output = VectorBuilder.createWithDictionary(type, 0);
+
+            boolean isAppended = new StoredColumn(
+                            ByteSink.wrap(sink.toBytes()), Integer.BYTES, rowCount, LongSummary.UNKNOWN)
+                    .tryAppendRows(rows, rows.length, output);
+
+            assertThat(isAppended || (type.equals(DataType.TEXT) && (maxLength > 16 || entryCount > 63)))
+                    .isTrue();
+            assertThat(getColumnValues(Batch.of(output.build())))
+                    .isEqualTo(getColumnValues(Batch.of(vector.select(rows, isAppended ? rows.length : 0))));
+        }
+    }
+
     private static Vector createVector(
             DataType type, int rowCount, Random random, double nullFraction, Supplier<Object> values) {
         VectorBuilder builder = new VectorBuilder(type, 0);

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.collect.Transforms;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A table's recent changes in some shards, as a chain of {@link ChangeSet}s that is read from the tails on demand. Thread-safe. */
@@ -72,6 +74,11 @@ final class ChangeLog {
                         set.createdNanos()))
                 .toList();
         mergedEnd = getEnd();
+    }
+
+    /** See {@link ChangeSetReader#createSearchFilter}. */
+    Predicate<ArchiveFile> createSearchFilter() {
+        return reader.createSearchFilter();
     }
 
     Positions getEnd() {

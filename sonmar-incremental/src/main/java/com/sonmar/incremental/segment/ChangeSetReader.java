@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -78,6 +79,13 @@ final class ChangeSetReader {
             }
             return createSet(window, columns, changes.rows()).withLookups(lookups);
         });
+    }
+
+    /** Returns whether {@link #readSet} searches a file with the current demand. */
+    Predicate<ArchiveFile> createSearchFilter() {
+        TimeRanges times = demandedTimes.get();
+        return file -> times.overlaps(getStartTime(file), getEndTime(file) - 1)
+                || classifyFiles(List.of(file)).containsKey(0);
     }
 
     ChangeSet createSet(LogWindow window, List<Integer> columns, SignedRows rows) {

@@ -92,6 +92,7 @@ final class StoreMaintenance {
                             source.getShards(),
                             columns,
                             context.maxPreloadedRowCount(),
+                            changes.createSearchFilter(),
                             context.scheduler()::runInBackground);
         }
         source.setCut(newest);
