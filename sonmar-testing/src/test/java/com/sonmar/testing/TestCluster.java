@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -153,7 +154,12 @@ public final class TestCluster implements AutoCloseable {
     /** Sends a POST request with {@code headers}, which alternate between name and value. */
     public HttpResponse<String> sendPost(String nodeName, String path, String body, String... headers)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = createRequest(nodeName, path).POST(HttpRequest.BodyPublishers.ofString(body));
+        return sendPost(nodeName, path, body.getBytes(StandardCharsets.UTF_8), headers);
+    }
+
+    public HttpResponse<String> sendPost(String nodeName, String path, byte[] body, String... headers)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = createRequest(nodeName, path).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         if (headers.length > 0) {
             request.headers(headers);
         }

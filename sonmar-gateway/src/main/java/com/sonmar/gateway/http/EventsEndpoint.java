@@ -41,7 +41,11 @@ record EventsEndpoint(SessionServices services) {
                     "the request has neither Content-Length nor Transfer-Encoding");
         }
         Upload upload = new Upload(
-                user, tableName, getFormat(headers), new WriteOptions("UTC", headers.getFirst("Idempotency-Key")));
+                user,
+                tableName,
+                getEncoding(headers),
+                getFormat(headers),
+                new WriteOptions("UTC", headers.getFirst("Idempotency-Key")));
         try {
             CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
                             && Longs.tryParse(length) instanceof Long byteCount
@@ -64,7 +68,8 @@ record EventsEndpoint(SessionServices services) {
         }
     }
 
-    private record Upload(User user, String tableName, InputFormat format, WriteOptions options) {}
+    private record Upload(
+            User user, String tableName, ContentEncoding encoding, InputFormat format, WriteOptions options) {}
 
     /**
      * The commit shard refuses a commit whose catalog is stale. Any other result of a stale catalog, which is an error or an empty
@@ -106,11 +111,15 @@ record EventsEndpoint(SessionServices services) {
     }
 
     private CommitOutcome writeBody(Upload upload, InputStream body, Catalog catalog, Consumer<Catalog> catalogCheck) {
-        try (WriteTransaction transaction = services.writeService().beginTransaction()) {
+        try (InputStream input = upload.encoding().decodeBody(body);
+                WriteTransaction transaction = services.writeService().beginTransaction()) {
             transaction.add(
-                    new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), body), upload.options());
+                    new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), input),
+                    upload.options());
             transaction.addCatalogCheck(catalogCheck);
             return transaction.commit(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -126,11 +135,14 @@ record EventsEndpoint(SessionServices services) {
         return table;
     }
 
-    private static InputFormat getFormat(Headers headers) {
+    private static ContentEncoding getEncoding(Headers headers) {
         String encoding = headers.getFirst("Content-Encoding");
-        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-            throw toUnsupportedType("Content-Encoding \"" + encoding + "\" is not supported");
-        }
+        return ContentEncoding.parseHeader(encoding)
+                .orElseThrow(
+                        () -> toUnsupportedType("Content-Encoding \"" + encoding + "\" is not supported; use gzip"));
+    }
+
+    private static InputFormat getFormat(Headers headers) {
         String contentType = headers.getFirst("Content-Type");
         return InputFormat.forContentType(contentType)
                 .orElseThrow(

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.primitives.Bytes;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +90,38 @@ class HttpApiTest {
         assertError(sendEvents("checked", "{\"id\": 2}", "Origin", "http://other.example"), 403, "28000");
         assertError(sendEvents("missing", "{\"id\": 2}"), 404, "42P01");
         assertThat(cluster.queryRows("SELECT id FROM checked")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void storesACompressedBodyWholeOrNotAtAll() throws Exception {
+        cluster.execute("CREATE TABLE compressed (id integer)");
+        String path = "/v1/tables/compressed/events";
+        String rows = "{\"id\": 1}\n".repeat(300_000);
+        byte[] member = compressText(rows);
+        byte[] body = Bytes.concat(member, member);
+        String[] headers = {"Content-Encoding", "gzip", "Idempotency-Key", "k"};
+
+        for (int length : List.of(5, member.length / 2, member.length + 1, member.length + 5, body.length - 1)) {
+            assertError(cluster.sendPost(GATEWAY, path, Arrays.copyOf(body, length), headers), 400, "22P03");
+        }
+        byte[] damagedBody = body.clone();
+        damagedBody[member.length]++;
+        assertError(cluster.sendPost(GATEWAY, path, damagedBody, headers), 400, "22P03");
+        assertError(cluster.sendPost(GATEWAY, path, rows, headers), 400, "22P03");
+        assertError(cluster.sendPost(GATEWAY, path, body, "Content-Encoding", "br"), 415, "0A000");
+
+        assertThat(cluster.sendPost(GATEWAY, path, body, headers).body()).isEqualTo("{\"rows\":600000}");
+        assertThat(sendEvents("compressed", rows + rows, "Idempotency-Key", "k").body())
+                .isEqualTo("{\"rows\":600000,\"duplicate\":true}");
+        assertThat(cluster.queryRows("SELECT sum(id) FROM compressed")).containsExactly(List.of("600000"));
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (OutputStream encoder = new GZIPOutputStream(output)) {
+            encoder.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return output.toByteArray();
     }
 
     @Test
