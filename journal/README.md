@@ -59,6 +59,7 @@ Each file here records one design decision: the problem, the options with their 
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
+- [saved-views](saved-views.md): How views outlive a restart of all workers.
 - [request-path](request-path.md): The CPU time of a refresh outside the worker.
 - [worker-latency](worker-latency.md): A worker's collector and thread priorities.
 - [outages](outages.md): How dashboards continue while the object store or the log is down.

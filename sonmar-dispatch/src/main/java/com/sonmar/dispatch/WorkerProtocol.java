@@ -74,8 +74,12 @@ public final class WorkerProtocol {
 
     private WorkerProtocol() {}
 
-    /** The rows that a worker holds for views, and the IDs of the tables whose tails its recent queries have read. */
-    public record WorkingSet(List<ResidentRows> rows, List<Long> tailTableIds) {}
+    /**
+     * The rows that a worker holds for views, and the IDs of the tables whose tails its recent queries have read.
+     *
+     * @param isRecentlyStarted whether the process may still be restoring its own views
+     */
+    public record WorkingSet(List<ResidentRows> rows, List<Long> tailTableIds, boolean isRecentlyStarted) {}
 
     /** Selects the views that {@code recipient} owns once its group has {@code plannedMembers}. */
     public record ViewTransfer(Member recipient, List<Member> plannedMembers) {}

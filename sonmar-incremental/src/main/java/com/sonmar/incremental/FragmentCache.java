@@ -2,6 +2,7 @@ package com.sonmar.incremental;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.Loops;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
@@ -18,9 +19,12 @@ import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.ResidentRows;
+import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
 import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.view.CheckpointStore;
+import com.sonmar.incremental.view.ViewRecovery;
 import com.sonmar.incremental.view.Views;
 import com.sonmar.log.LogReader;
 import com.sonmar.metadata.Member;
@@ -28,12 +32,16 @@ import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's part in answering repeated fragments, so that a refresh costs what changed and not what it covers. An
@@ -46,6 +54,9 @@ import java.util.function.Supplier;
  * </pre>
  */
 public final class FragmentCache implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(15);
+    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration PRELOAD_INTERVAL = Duration.ofSeconds(2);
     private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
@@ -66,6 +77,8 @@ public final class FragmentCache implements AutoCloseable {
     private final Cubes cubes;
     private final SmallTables smallTables;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final TableSnapshots snapshots;
+    private volatile CompletableFuture<Boolean> restoreEnd = CompletableFuture.completedFuture(true);
     private volatile long stateBytes;
 
     public FragmentCache(
@@ -84,6 +97,7 @@ public final class FragmentCache implements AutoCloseable {
                 settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
                 null);
         scheduler = context.scheduler();
+        snapshots = context.snapshots();
         stores = new SegmentStores(context, committedPositions);
         views = new Views(peers, context.snapshots(), runningMemory, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
         cubes = new Cubes(new CubeContext(
@@ -106,6 +120,7 @@ public final class FragmentCache implements AutoCloseable {
      * output: a scan then gives the answer, or the query's own error.
      */
     public CacheResult handleRequest(CacheRequest request, MemoryBudget resultMemory) {
+        Futures.getResult(restoreEnd);
         return CacheResult.catchFailure(() -> switch (request) {
             case CacheRequest.PanelRefresh refresh -> views.refreshPanel(refresh, resultMemory);
             case CacheRequest.Refresh refresh
@@ -133,6 +148,41 @@ public final class FragmentCache implements AutoCloseable {
     /** See {@link SegmentStores#loadRows}. */
     public void loadRows(ResidentRows rows, Set<Integer> shards) {
         stores.loadRows(rows, shards);
+    }
+
+    /**
+     * Saves this worker's views in {@code store} from now on. Until {@link #restoreViews} or {@link #skipRestore}, requests wait for up to
+     * {@link #RESTORE_TIMEOUT}, since the first one would fix where the retained changes start.
+     */
+    public ViewRecovery enableRecovery(CheckpointStore store, Duration cutRetention) {
+        ViewRecovery recovery = new ViewRecovery(views, snapshots, runningMemory, store, cutRetention);
+        restoreEnd = new CompletableFuture<Boolean>()
+                .completeOnTimeout(false, RESTORE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        repeatUntilClosed(SAVE_INTERVAL, recovery::saveViews);
+        return recovery;
+    }
+
+    /** Returns once the saved views that {@code isOwned} accepts can be refreshed, or at the timeout. They are warmed in the background. */
+    public void restoreViews(ViewRecovery recovery, Set<Integer> shards, IntPredicate isOwned) {
+        threads.execute(() -> {
+            try {
+                ViewRecovery.RestoredViews restored =
+                        recovery.restoreViews(isOwned, cut -> stores.openStoresAtCut(cut, shards));
+                skipRestore();
+                restored.preloadRows();
+                restored.warmViews(committedPositions);
+            } catch (SonmarException e) {
+                LOGGER.warn("Some saved views are not restored: {}", e.getMessage());
+            } finally {
+                skipRestore();
+            }
+        });
+        Futures.getResult(restoreEnd);
+    }
+
+    /** Ends the wait of requests for a restore. */
+    public void skipRestore() {
+        restoreEnd.complete(true);
     }
 
     /** See {@link Views#sendViews}. */

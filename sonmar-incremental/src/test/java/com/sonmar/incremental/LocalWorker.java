@@ -16,11 +16,11 @@ public final class LocalWorker implements CachePeers, AutoCloseable {
         cache = tables.createCache(this, Settings.DEFAULTS);
     }
 
-    FragmentCache getCache() {
+    public FragmentCache getCache() {
         return cache;
     }
 
-    CacheResult handleRequest(CacheRequest request) {
+    public CacheResult handleRequest(CacheRequest request) {
         return cache.handleRequest(request, new MemoryBudget(Long.MAX_VALUE));
     }
 

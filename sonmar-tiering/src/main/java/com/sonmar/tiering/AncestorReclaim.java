@@ -119,7 +119,7 @@ public final class AncestorReclaim {
     }
 
     private void deleteUnusedObjects(String objectPrefix, Set<Long> tableIds) {
-        for (String directory : List.of("/log/", "/registers/")) {
+        for (String directory : List.of("/log/", "/registers/", "/views/")) {
             store.deleteObjects(store.toLocation(objectPrefix + directory), _ -> true);
         }
         String tablesLocation = store.toLocation(objectPrefix + "/tables/");

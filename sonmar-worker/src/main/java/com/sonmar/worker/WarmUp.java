@@ -10,6 +10,7 @@ import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.dispatch.WorkerProtocol.ViewTransfer;
 import com.sonmar.dispatch.WorkerProtocol.WorkingSet;
 import com.sonmar.incremental.FragmentCache;
+import com.sonmar.incremental.view.ViewRecovery;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.Member;
@@ -17,6 +18,7 @@ import com.sonmar.node.NodeContext;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.union.ChangeReader;
 import com.sonmar.union.tail.TailStore;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,11 +32,18 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the other workers' working sets: it loads the same tails and rows for this worker's shards, and receives its views. */
-record WarmUp(NodeContext context, LogClient log, TailStore tails, ChangeReader changes, FragmentCache cache) {
+/** Copies the other workers' working sets: it loads the same tails and rows for this worker's shards, and receives its views. If they have none, it restores the saved views. */
+record WarmUp(
+        NodeContext context,
+        LogClient log,
+        TailStore tails,
+        ChangeReader changes,
+        FragmentCache cache,
+        ViewRecovery recovery) {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RECENT_START_PERIOD = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAX_CONCURRENT_LOAD_COUNT = 16;
 
@@ -49,7 +58,8 @@ record WarmUp(NodeContext context, LogClient log, TailStore tails, ChangeReader 
                 context.metadata().getCatalogStore().getCached().getTables().stream()
                         .map(table -> table.definition().id())
                         .filter(tails::isQueried)
-                        .toList());
+                        .toList(),
+                ManagementFactory.getRuntimeMXBean().getUptime() < RECENT_START_PERIOD.toMillis());
     }
 
     int sendViews(ViewTransfer transfer) {
@@ -65,6 +75,15 @@ record WarmUp(NodeContext context, LogClient log, TailStore tails, ChangeReader 
 
         Map<Member, WorkingSet> workingSets =
                 callPeers(peers, WorkerProtocol.GET_WORKING_SET, true, DESCRIPTION_TIMEOUT);
+        if (workingSets.values().stream()
+                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted())) {
+            cache.restoreViews(
+                    recovery,
+                    shards,
+                    placementKey -> ServingGroup.findPlannedViewOwner(placementKey, plannedMembers)
+                            .equals(context.self()));
+        }
+        cache.skipRestore();
         List<Runnable> loads = new ArrayList<>();
         workingSets.values().stream()
                 .flatMap(workingSet -> workingSet.tailTableIds().stream())

@@ -32,12 +32,14 @@ import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.view.CheckpointStore;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
@@ -154,7 +156,19 @@ public final class WorkerNode implements RoleService {
                 settings);
         followers =
                 new FollowerScheduler(context, log, archive, tails, () -> ownedShards, cache::findRequiredTailStart);
-        warmUp = new WarmUp(context, log, tails, changes, cache);
+        warmUp = new WarmUp(
+                context,
+                log,
+                tails,
+                changes,
+                cache,
+                cache.enableRecovery(
+                        new CheckpointStore(
+                                store,
+                                context.metadata().getClusterInfo().getObjectPrefix(),
+                                context.self().name(),
+                                context.metadata().getClock()),
+                        settings.get(MetadataSettings.CUT_RETENTION)));
         ownership = new ShardOwnership(context.self(), this::setOwnedSlots, this::startWarmUp);
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);

@@ -5,8 +5,8 @@ import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
 
 /**
- * Encodes the messages of one type between nodes. Unlike {@link MessageCodec} it writes no names, so its output must not be
- * stored. A message starts with a hash of its type's structure, which a build with another structure refuses. Thread-safe.
+ * Encodes the messages of one type between nodes. Unlike {@link MessageCodec} it writes no names, so its output is stored only
+ * where a later build may discard it. A message starts with a hash of its type's structure, which a build with another structure refuses. Thread-safe.
  */
 public final class WireCodec {
     private static final int INITIAL_CAPACITY = 512;

@@ -36,6 +36,7 @@ public enum HeapLimit {
     SEGMENT_INDEXES(1.0 / 32),
     TAIL_READS(1.0 / 4),
     OPEN_TAIL_CHUNKS(1.0 / 24),
+    SAVED_VIEWS(1.0 / 128),
 
     // Totals of a tiering node.
     /** A writer holds its buffer twice while it sorts. */

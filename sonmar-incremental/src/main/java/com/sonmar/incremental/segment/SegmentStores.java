@@ -120,6 +120,14 @@ public final class SegmentStores implements AutoCloseable {
                 .toList();
     }
 
+    /** Makes the table's changes in the owned {@code shards} start at {@code cut}, through its snapshot, unless a store has those shards. */
+    public void openStoresAtCut(TableCut cut, Set<Integer> shards) {
+        getOrCreateStores(
+                cut,
+                Key.create(
+                        cut, cut.listShards().stream().filter(shards::contains).toList()));
+    }
+
     /** Returns once this worker has {@code rows} in the owned {@code shards}, as far as they fit. Throws the failure of any load. */
     public void loadRows(ResidentRows rows, Set<Integer> shards) {
         List<Integer> tableShards =

@@ -111,6 +111,10 @@ final class IncrementalView {
         return sizeInBytes;
     }
 
+    long getPlanBytes() {
+        return planBytes;
+    }
+
     boolean isLocked() {
         return stateLock.isLocked();
     }
@@ -198,6 +202,19 @@ final class IncrementalView {
             copy.setTable(state.version, createTable(state.version.plan, List.of(state.states)));
             return copy;
         });
+    }
+
+    /** The encoded states are reserved in {@code memory}. */
+    Optional<CacheRequest.Checkpoint> createCheckpoint(MemoryBudget memory) {
+        try (MemoryBudget copies = memory.createCopyBudget()) {
+            return copyState(copies).map(copy -> {
+                MemoryBudget.Reservation reservation = memory.createReservation();
+                reservation.resize(copy.states.getSizeInBytes());
+                byte[] states = BatchCodec.encodeTransient(copy.states);
+                reservation.resize(states.length);
+                return new CacheRequest.Checkpoint(copy.version.cut, copy.version.plan.getFragment(), states);
+            });
+        }
     }
 
     /** Like {@link #accessState}, but returns nothing unless the view has the state of {@code expected}. */

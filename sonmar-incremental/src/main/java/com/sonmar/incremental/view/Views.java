@@ -3,7 +3,6 @@ package com.sonmar.incremental.view;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -32,6 +31,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -165,19 +165,48 @@ public final class Views {
     public CacheResult storeCheckpoint(CacheRequest.Checkpoint checkpoint) {
         IncrementalView.Version version = new IncrementalView.Version(
                 ViewPlan.create(checkpoint.fragment()).orElseThrow(), checkpoint.cut());
+        storeView(version, checkpoint.states(), IncrementalView.Usage.STANDBY);
+        return stepper.preloadRows(version);
+    }
+
+    /** Adds a view that an earlier process has refreshed. */
+    IncrementalView restoreView(IncrementalView.Version version, byte @Nullable [] states) {
+        return storeView(version, states, IncrementalView.Usage.REFRESHED);
+    }
+
+    private IncrementalView storeView(
+            IncrementalView.Version version, byte @Nullable [] states, IncrementalView.Usage usage) {
         IncrementalView view = registry.getOrCreateView(version.plan().createKey(), version);
         demand.recordRequest(version.plan());
-        view.accessState(() -> {
-            if (!view.hasState()
-                    || !version.cut()
-                            .positions()
-                            .isAtOrBefore(view.getVersion().cut().positions())) {
-                view.setEncodedStates(version, checkpoint.states());
+        return view.accessState(() -> {
+            if (states != null
+                    && (!view.hasState()
+                            || !version.cut()
+                                    .positions()
+                                    .isAtOrBefore(view.getVersion().cut().positions()))) {
+                view.setEncodedStates(version, states);
             }
-            view.recordUse(IncrementalView.Usage.STANDBY);
+            view.recordUse(usage);
             return view;
         });
-        return stepper.preloadRows(version);
+    }
+
+    List<IncrementalView> listViews() {
+        return registry.listViews();
+    }
+
+    CacheResult preloadRows(IncrementalView view) {
+        return stepper.preloadRows(view.getVersion());
+    }
+
+    /** Computes the state of a known view for its last window. The result has no batches. */
+    CacheResult startIdleView(IncrementalView view, Positions positions) {
+        IncrementalView.Version last = view.getVersion();
+        return snapshots
+                .findNewestContent(last.cut())
+                .map(cut -> createVersion(last.plan(), cut, positions))
+                .flatMap(target -> view.awaitState(() -> starter.startView(view, target, LoadPolicy.WAITING)))
+                .orElse(CacheResult.of(CacheOutcome.REFRESHED));
     }
 
     /** Sends the views whose placement keys {@code isSelected} accepts to {@code recipient}, and returns their number. */
@@ -222,7 +251,7 @@ public final class Views {
         }
     }
 
-    private CacheResult stepIdleView(IncrementalView view, Positions positions) {
+    CacheResult stepIdleView(IncrementalView view, Positions positions) {
         CacheResult result = CacheResult.catchFailure(() -> advanceView(view, positions));
         if (result.getOutcome() == CacheOutcome.EVALUATION_ERROR) {
             rejectView(view, result.getOutcome());
@@ -234,7 +263,8 @@ public final class Views {
     /** After an import or retention, only the table's newest content version has changes. */
     private CacheResult advanceView(IncrementalView view, Positions positions) {
         IncrementalView.Version current = view.getVersion();
-        IncrementalView.Version target = createVersion(current.plan(), current.cut(), positions);
+        IncrementalView.Version target = createVersion(
+                current.plan(), snapshots.findNewest(current.cut()).orElse(current.cut()), positions);
         CacheResult step = stepper.stepView(view, target, false);
         if (step.hasOutput() || !view.hasState()) {
             return step;
@@ -347,25 +377,11 @@ public final class Views {
 
     private void sendCheckpoint(IncrementalView view, List<Member> standbys) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            createCheckpoint(view, memory)
+            view.createCheckpoint(memory)
                     .filter(checkpoint -> checkpoint.states().length <= MAX_CHECKPOINT_BYTES)
                     .ifPresent(checkpoint -> standbys.forEach(standby -> peers.sendCheckpoint(standby, checkpoint)));
         } catch (PoolExhaustedException _) {
             // The standbys keep their older states until the next turn.
-        }
-    }
-
-    /** The encoded states are reserved in {@code memory}. */
-    private static Optional<CacheRequest.Checkpoint> createCheckpoint(IncrementalView view, MemoryBudget memory) {
-        try (MemoryBudget copies = memory.createCopyBudget()) {
-            return view.copyState(copies).map(copy -> {
-                MemoryBudget.Reservation reservation = memory.createReservation();
-                reservation.resize(copy.states().getSizeInBytes());
-                byte[] states = BatchCodec.encodeTransient(copy.states());
-                reservation.resize(states.length);
-                return new CacheRequest.Checkpoint(
-                        copy.version().cut(), copy.version().plan().getFragment(), states);
-            });
         }
     }
 

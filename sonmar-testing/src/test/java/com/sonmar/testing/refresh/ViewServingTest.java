@@ -7,6 +7,7 @@ import static com.sonmar.incremental.request.CacheOutcome.SEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
@@ -301,6 +302,29 @@ class ViewServingTest {
             cluster.getProcesses().waitUntilReady();
         }
         checker.execute(writeInsert("orders", 50, 150));
+        assertRefreshed(panels);
+    }
+
+    @Test
+    void viewsOutliveTheLossOfAllWorkers() throws SQLException {
+        createArchivedTable("orders", true, 5000);
+        List<String> panels = IntStream.range(0, 10)
+                .mapToObj("SELECT kind, count(*), min(amount) FROM orders WHERE store = %d GROUP BY 1"::formatted)
+                .toList();
+        for (String panel : panels) {
+            startView(panel);
+        }
+        // Each worker saves its views every 15 s.
+        Futures.sleep(Duration.ofSeconds(20));
+        List<String> workers = List.of("worker-1", "worker-2", "worker-3", "worker-4");
+        workers.forEach(cluster.getProcesses()::killNode);
+        try {
+            checker.execute(writeInsert("orders", 50, 150));
+            checker.execute("CALL sonmar.tier('orders')");
+        } finally {
+            workers.forEach(cluster.getProcesses()::startNode);
+            cluster.getProcesses().waitUntilReady();
+        }
         assertRefreshed(panels);
     }
 

@@ -1,0 +1,165 @@
+package com.sonmar.incremental.view;
+
+import static com.sonmar.incremental.TableFixture.NOW;
+import static com.sonmar.incremental.TableFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.codec.ChecksummedCodec;
+import com.sonmar.incremental.LocalWorker;
+import com.sonmar.incremental.TableFixture;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheRequest.Effort;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.view.CheckpointStore.Envelope;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A second cache stands for the restarted process. Tiering has passed the saved state's positions by then. */
+class ViewRecoveryTest {
+    private static final String PANEL =
+            "SELECT channel, count(*), sum(amount), max(t) FROM orders WHERE t > now() - interval '1 minute' GROUP BY 1";
+
+    private final Random random = new Random(1);
+    private Instant now = Instant.now();
+    private long nextId;
+    private TableFixture tables;
+    private ObjectStore objects;
+    private LocalWorker previous;
+    private LocalWorker restarted;
+    private ViewRecovery previousRecovery;
+
+    @BeforeEach
+    void saveView(@TempDir Path directory) throws IOException {
+        tables = new TableFixture(directory, 1 << 28);
+        objects = tables.getContext().snapshots().archive().getStore();
+        previous = new LocalWorker(tables);
+        restarted = new LocalWorker(tables);
+        insertRows();
+        checkRefresh(previous, NOW, Effort.LOAD_ROWS);
+        checkRefresh(previous, NOW, Effort.LOAD_ROWS);
+        previousRecovery = enableRecovery(previous, "log");
+        previous.getCache().skipRestore();
+        previousRecovery.saveViews();
+        insertRows();
+        tables.archiveOrders();
+        tables.appendRows("orders", drawRows(0), row -> row % 3 == 0);
+    }
+
+    @AfterEach
+    void closeTables() {
+        previous.close();
+        restarted.close();
+        tables.close();
+    }
+
+    @Test
+    void restoredStateTakesInTheChangesSinceItWasSaved() {
+        restoreViews("log");
+        CacheResult result = checkRefresh(restarted, NOW + 5 * SECOND, Effort.LOAD_ROWS);
+        assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+        assertThat(result.summary().readRowCount())
+                .as("the changes of the stored state")
+                .isGreaterThan(500);
+    }
+
+    @Test
+    void viewWithAnOldStateIsComputedBeforeItsFirstRequest() {
+        now = now.plus(Duration.ofMinutes(6));
+        restoreViews("log");
+        await().untilAsserted(() -> {
+            CacheResult result = checkRefresh(restarted, NOW, Effort.EXISTING_VIEW);
+            assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"truncated", "empty", "corrupt", "other state version", "other messages", "expired", "other log"
+            })
+    void unusableObjectCostsOnlyAFirstExecution(String defect) {
+        String location = Iterables.getOnlyElement(listObjects());
+        byte[] bytes = objects.read(location);
+        Envelope envelope = ChecksummedCodec.decodeObject(location, bytes, Envelope.class);
+        switch (defect) {
+            case "truncated" -> bytes = Arrays.copyOf(bytes, bytes.length / 2);
+            case "empty" -> bytes = new byte[0];
+            case "corrupt" -> bytes[bytes.length - 20] ^= 1;
+            case "other state version" ->
+                bytes = ChecksummedCodec.encodeObject(new Envelope(0, envelope.timeZoneVersion(), envelope.views()));
+            case "other messages" -> {
+                envelope.views()[0] ^= 1;
+                bytes = ChecksummedCodec.encodeObject(envelope);
+            }
+            case "expired" -> now = now.plus(Duration.ofMinutes(12));
+            default -> {}
+        }
+        objects.write(location, bytes);
+        restoreViews(defect.equals("other log") ? "restored-log" : "log");
+        assertThat(checkRefresh(restarted, NOW, Effort.LOAD_ROWS).getOutcome()).isEqualTo(CacheOutcome.FROM_SEGMENTS);
+    }
+
+    @Test
+    void objectIsReplacedAndExpires() {
+        List<String> first = listObjects();
+        now = now.plusSeconds(15);
+        previousRecovery.saveViews();
+        assertThat(listObjects()).hasSize(1).isNotEqualTo(first);
+        now = now.plus(Duration.ofMinutes(12));
+        restoreViews("log").saveViews();
+        assertThat(listObjects()).isEmpty();
+    }
+
+    private List<String> listObjects() {
+        return objects.list(objects.toLocation("log/views/"));
+    }
+
+    private ViewRecovery enableRecovery(LocalWorker worker, String objectPrefix) {
+        return worker.getCache()
+                .enableRecovery(new CheckpointStore(objects, objectPrefix, "worker-1", () -> now), Duration.ofHours(1));
+    }
+
+    private ViewRecovery restoreViews(String objectPrefix) {
+        ViewRecovery recovery = enableRecovery(restarted, objectPrefix);
+        Set<Integer> shards = Set.copyOf(tables.getCut("orders").listShards());
+        restarted.getCache().restoreViews(recovery, shards, _ -> true);
+        return recovery;
+    }
+
+    private void insertRows() {
+        tables.appendRows("orders", drawRows(nextId), _ -> false);
+        nextId += 500;
+    }
+
+    private List<List<Object>> drawRows(long firstId) {
+        return LongStream.range(firstId, firstId + 500)
+                .mapToObj(id -> TableFixture.drawRow(random, id, NOW - random.nextLong(70 * SECOND)))
+                .toList();
+    }
+
+    private CacheResult checkRefresh(LocalWorker worker, long nowMicros, Effort effort) {
+        List<CacheResult> results = new ArrayList<>();
+        tables.checkQuery(PANEL, nowMicros, tables.getPositions(), (cut, fragment) -> {
+            results.add(worker.handleRequest(new CacheRequest.Refresh(cut, fragment, effort, null)));
+            return results.getLast().hasOutput() ? results.getLast().batches() : tables.scanTable(cut, fragment);
+        });
+        return results.getLast();
+    }
+}
