@@ -61,7 +61,7 @@ final class MultipartUploads {
             }
             Path assembled = files.createTemporaryPath();
             try {
-                try (OutputStream output = Files.newOutputStream(assembled)) {
+                try (OutputStream output = new PacedFileOutput(assembled)) {
                     for (Path file : selectParts(partNumbers, entityTags)) {
                         Files.copy(file, output);
                     }

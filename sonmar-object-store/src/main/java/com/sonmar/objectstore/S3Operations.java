@@ -71,11 +71,14 @@ final class S3Operations {
     private S3Response putPayload(S3Request request) throws IOException {
         Path temporaryFile = files.createTemporaryPath();
         try {
+            boolean isWholeObject = request.parameters().isEmpty();
             String md5;
-            try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+            // A part is copied and deleted, mostly before it reaches the disk.
+            try (OutputStream output =
+                    isWholeObject ? new PacedFileOutput(temporaryFile) : Files.newOutputStream(temporaryFile)) {
                 md5 = RequestBody.copyPayload(request, output);
             }
-            if (request.parameters().isEmpty()) {
+            if (isWholeObject) {
                 files.publish(request.getObjectName(), temporaryFile, getWriteMode(request));
             } else {
                 uploads.addPart(request, temporaryFile, md5);

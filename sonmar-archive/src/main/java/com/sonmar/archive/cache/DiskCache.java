@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,9 @@ final class DiskCache<K> implements AutoCloseable {
     /** An entry is dropped rather than queued behind this many bytes, so a slow disk cannot fill the heap. */
     private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
 
+    /** The kernel would write gigabytes back at once, and delay the syncs of a log node on the same disk by that time. */
+    private static final int SYNC_STEP_BYTES = 4 << 20;
+
     private static final int READER_COUNT = 8;
 
     private final long capacityBytes;
@@ -51,6 +55,8 @@ final class DiskCache<K> implements AutoCloseable {
 
     private final ExecutorService readers = createThreads("disk-cache-reader-", READER_COUNT);
     private final ExecutorService writer = createThreads("disk-cache-writer-", 1);
+    private final ExecutorService syncer = createThreads("disk-cache-syncer-", 1);
+    private final AtomicLong unsyncedBytes = new AtomicLong();
     private final Semaphore writePermits = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final SequencedMap<K, Entry> entries = new LinkedHashMap<>();
     private final Map<Entry, byte[]> unwrittenBytes = new ConcurrentHashMap<>();
@@ -95,7 +101,20 @@ final class DiskCache<K> implements AutoCloseable {
                 transferBytes(entry, bytes, file::write);
                 unwrittenBytes.remove(entry);
                 writePermits.release(bytes.length);
+                long previousBytes = unsyncedBytes.getAndAdd(bytes.length);
+                if (previousBytes < SYNC_STEP_BYTES && previousBytes + bytes.length >= SYNC_STEP_BYTES) {
+                    syncer.execute(this::syncFile);
+                }
             });
+        }
+    }
+
+    private void syncFile() {
+        unsyncedBytes.set(0);
+        try {
+            file.force(false);
+        } catch (IOException e) {
+            reportFailure(e);
         }
     }
 
@@ -168,10 +187,15 @@ final class DiskCache<K> implements AutoCloseable {
             }
             return true;
         } catch (IOException e) {
-            if (file.isOpen() && !hasFailed.getAndSet(true)) {
-                LOGGER.warn("The archive cache on disk has failed, so scans read the object store: {}", e.getMessage());
-            }
+            reportFailure(e);
             return false;
+        }
+    }
+
+    private void reportFailure(IOException failure) {
+        if (file.isOpen() && !hasFailed.getAndSet(true)) {
+            LOGGER.warn(
+                    "The archive cache on disk has failed, so scans read the object store: {}", failure.getMessage());
         }
     }
 
