@@ -45,19 +45,27 @@ final class JvmOptions {
 
     private JvmOptions() {}
 
-    /** A role's share of the cluster's heap relative to other nodes, the most that it can use, and its tuning. */
-    private record Profile(int heapWeight, long maxHeapMib, List<String> options) {}
+    /**
+     * A role's share of the cluster's heap relative to other nodes, the most that it can use, and its tuning.
+     *
+     * @param maxYoungMib about a second of its allocation at 1M changes a second; see journal/resident-memory.md
+     */
+    private record Profile(int heapWeight, long maxHeapMib, long maxYoungMib, List<String> options) {}
 
     static List<String> createOptions(ClusterSpec cluster, Role role) {
         List<String> overrides = cluster.jvmOptions().getOrDefault(role, List.of());
         List<String> options = new ArrayList<>(COMMON);
         long heapMib = computeHeapMib(cluster, role);
         options.add("-Xmx" + heapMib + "m");
-        if (role == Role.WORKER && overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+        boolean hasDefaultHeap = overrides.stream().noneMatch(option -> option.startsWith("-Xmx"));
+        if (role == Role.WORKER && hasDefaultHeap) {
             // The rows that views read are off heap. A user's own heap size also limits those, as the JVM's default.
             options.add("-XX:MaxDirectMemorySize=" + heapMib * 7 / 4 + "m");
         }
         options.addAll(getProfile(role).options());
+        if (hasDefaultHeap && overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+            options.addAll(limitYoungGeneration(getProfile(role).maxYoungMib(), heapMib));
+        }
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (cluster.isOversubscribed()) {
             // Full-size thread pools in every JVM would spend the cores on switching threads. Each role can still use
@@ -107,6 +115,19 @@ final class JvmOptions {
         return options;
     }
 
+    /**
+     * Only the pages that a JVM has touched are resident. G1 takes young regions from the top of the committed heap, so they stay
+     * the same pages only if all of it is committed from the start.
+     */
+    private static List<String> limitYoungGeneration(long maxYoungMib, long heapMib) {
+        return maxYoungMib >= heapMib / 2
+                ? List.of()
+                : List.of(
+                        "-XX:InitialHeapSize=" + heapMib + "m",
+                        "-XX:MaxHeapFreeRatio=100",
+                        "-XX:MaxNewSize=" + maxYoungMib + "m");
+    }
+
     private static long computeHeapMib(ClusterSpec cluster, Role role) {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -119,17 +140,28 @@ final class JvmOptions {
     }
 
     private static Profile getProfile(Role role) {
-        List<String> shortPauses = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
-        return switch (role) {
-            case METADATA -> new Profile(1, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
-            case LOG -> new Profile(4, 4096, shortPauses);
 
-            case SCANNER -> new Profile(16, 31_744, List.of("-XX:+UseG1GC"));
+        return switch (role) {
+            case METADATA ->
+                new Profile(1, 1024, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+            case LOG ->
+                new Profile(
+                        4,
+                        4096,
+                        256,
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=20",
+                                // Cached entries outlive many collections, each of which would copy them.
+                                "-XX:MaxTenuringThreshold=1"));
+
+            case SCANNER -> new Profile(16, 31_744, 8192, List.of("-XX:+UseG1GC"));
             // The policy maps the low priority of scan threads to the operating system's.
             case WORKER ->
                 new Profile(
                         16,
                         31_744,
+                        2048,
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=30",
@@ -149,6 +181,7 @@ final class JvmOptions {
                 new Profile(
                         10,
                         16_384,
+                        1024,
                         List.of(
                                 "-XX:+UseG1GC",
                                 // Its pauses do not depend on the young generation's size, which a lower goal would
@@ -161,6 +194,7 @@ final class JvmOptions {
                 new Profile(
                         10,
                         16_384,
+                        1024,
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:ThreadPriorityPolicy=1",
@@ -171,6 +205,7 @@ final class JvmOptions {
                 new Profile(
                         2,
                         2048,
+                        256,
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=20",

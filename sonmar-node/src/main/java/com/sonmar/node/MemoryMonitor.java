@@ -9,10 +9,11 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 
-/** Publishes the metrics of a node's {@link MemoryTree}, and keeps the limits of its caches current. */
+/** Publishes the metrics of a node's {@link MemoryTree}, keeps the limits of its caches current, and runs the {@link CollectionTrigger}. */
 final class MemoryMonitor implements AutoCloseable {
-    private static final Duration RESIZE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration INTERVAL = Duration.ofMillis(250);
 
     private final Thread thread;
 
@@ -26,10 +27,13 @@ final class MemoryMonitor implements AutoCloseable {
                 .tag("use", "caches")
                 .register(meters);
         meters.gauge("sonmar.memory.queued", tree, MemoryTree::getWaiterCount);
+        Optional<CollectionTrigger> trigger = CollectionTrigger.create();
         thread = Thread.ofVirtual()
-                .name("cache-resizing")
-                .start(() -> Loops.repeatUntilInterrupted(
-                        "The resizing of the caches", RESIZE_INTERVAL, tree.getCaches()::resizeCaches));
+                .name("memory-monitor")
+                .start(() -> Loops.repeatUntilInterrupted("The memory monitor", INTERVAL, () -> {
+                    tree.getCaches().resizeCaches();
+                    trigger.ifPresent(CollectionTrigger::collectIfGrown);
+                }));
     }
 
     @Override
