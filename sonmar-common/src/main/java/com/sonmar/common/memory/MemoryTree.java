@@ -26,14 +26,18 @@ public final class MemoryTree {
     /** The nodes that tests run in one JVM share its heap, and therefore this tree. */
     public static final MemoryTree PROCESS = new MemoryTree(Runtime.getRuntime().maxMemory());
 
+    /** What an idle node holds. The following fractions are of the rest of the heap. */
+    private static final long IDLE_BYTES = 32 << 20;
+
     private static final double PRESSURE_FRACTION = 0.5;
 
     /** The bound of what stays on the heap without a running request: caches, portals and prepared statements. */
     private static final double RETENTION_FRACTION = 0.7;
 
-    private static final double EXHAUSTION_FRACTION = 0.9;
+    private static final double EXHAUSTION_FRACTION = 0.85;
 
     private final long heapBytes;
+    private final long usableBytes;
     private final Map<MemoryUse, MemoryAccount> accounts = new EnumMap<>(MemoryUse.class);
     private final CacheShares caches;
     private final AtomicLong usedBytes = new AtomicLong();
@@ -55,7 +59,8 @@ public final class MemoryTree {
 
     public MemoryTree(long heapBytes) {
         this.heapBytes = heapBytes;
-        caches = new CacheShares(heapBytes, () -> (long) (RETENTION_FRACTION * heapBytes) - usedBytes.get());
+        usableBytes = heapBytes - Math.min(IDLE_BYTES, heapBytes / 8);
+        caches = new CacheShares(heapBytes, () -> (long) (RETENTION_FRACTION * usableBytes) - usedBytes.get());
         for (MemoryUse use : MemoryUse.values()) {
             accounts.put(use, new MemoryAccount(this, use, heapBytes));
         }
@@ -85,12 +90,12 @@ public final class MemoryTree {
 
     /** Returns whether work should spill, or take turns, rather than hold {@code additionalBytes} more. */
     public boolean isUnderPressure(long additionalBytes) {
-        return usedBytes.get() + additionalBytes > PRESSURE_FRACTION * heapBytes;
+        return usedBytes.get() + additionalBytes > PRESSURE_FRACTION * usableBytes;
     }
 
     /** Returns whether only a reserved minimum may grow by {@code additionalBytes}. */
     public boolean isExhausted(long additionalBytes) {
-        return usedBytes.get() + additionalBytes > EXHAUSTION_FRACTION * heapBytes;
+        return usedBytes.get() + additionalBytes > EXHAUSTION_FRACTION * usableBytes;
     }
 
     /**
@@ -141,7 +146,7 @@ public final class MemoryTree {
     }
 
     boolean canRetain(long additionalBytes) {
-        return usedBytes.get() + additionalBytes <= RETENTION_FRACTION * heapBytes;
+        return usedBytes.get() + additionalBytes <= RETENTION_FRACTION * usableBytes;
     }
 
     boolean hasBlockedWrite() {

@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MemoryTreeTest {
-    private static final long PERCENT_BYTES = 1 << 20;
+    private static final long PERCENT_BYTES = 1L << 30;
 
-    private final MemoryTree tree = new MemoryTree(100 * PERCENT_BYTES);
+    private final MemoryTree tree = new MemoryTree(100 * PERCENT_BYTES + (32 << 20));
     private final MemoryAccount writes = tree.getAccount(MemoryUse.WRITES);
     private final MemoryAccount account = tree.getAccount(MemoryUse.STATEMENTS);
     private final long tenthBytes = account.getLimitBytes() / 10;
@@ -80,7 +80,7 @@ class MemoryTreeTest {
         assertThat(portals.tryReserveBytes(5 * PERCENT_BYTES)).isNull();
         assertThat(portals.tryReserveBytes(PERCENT_BYTES)).isNotNull();
 
-        writes.addBytes(-10 * PERCENT_BYTES);
+        writes.addBytes(-15 * PERCENT_BYTES);
 
         assertThat(Futures.getResult(large)).isNotNull();
     }
