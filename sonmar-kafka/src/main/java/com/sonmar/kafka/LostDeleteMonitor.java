@@ -8,6 +8,7 @@ import com.sonmar.kafka.client.SourceStoppedException;
 import com.sonmar.kafka.debezium.apply.GenerationScanner;
 import com.sonmar.kafka.debezium.apply.GenerationScanner.StoredRow;
 import com.sonmar.kafka.debezium.check.SourceKeyProbe;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.metadata.Catalog;
 import java.sql.SQLException;
@@ -29,7 +30,7 @@ final class LostDeleteMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostDeleteMonitor.class);
     private static final Duration INTERVAL = Duration.ofMinutes(1);
 
-    /** While a key is absent. */
+    /** While a key is absent, or only the consumption of the topic is pending. */
     private static final Duration SUSPECT_INTERVAL = Duration.ofSeconds(5);
 
     /** Twice the default interval in which Kafka Connect confirms an LSN. */
@@ -52,8 +53,13 @@ final class LostDeleteMonitor {
     private @Nullable Map<Integer, Long> scannedOffsets;
     private @Nullable Observation observation;
 
-    /** The connector's run in which {@link #oldestRows} were shown to be neither stale nor about to change. */
-    private @Nullable Integer verifiedRunHash;
+    private @Nullable Epoch epoch;
+
+    /** Whether {@link #oldestRows} were shown, within {@link #epoch}, to be neither stale nor about to change. */
+    private boolean isVerified;
+
+    /** Deletes are lost only when the connector restarts, or the source table or a partition of it gets a new file. */
+    private record Epoch(int runHash, Map<Long, Long> fileNodesByRelation) {}
 
     /** @param endOffsets the topic's ends after the connector had confirmed {@code lsn}; null until then */
     private record Observation(
@@ -107,7 +113,9 @@ final class LostDeleteMonitor {
                 TableDefinition table = catalog.getTable(tableId).definition();
                 new UpstreamCheck(options, services.secrets())
                         .runWithProbe(probe -> compareRows(probe, table, progress, readEndOffsets));
-                if (observation != null && !observation.absentRows().isEmpty()) {
+                if (observation != null
+                        && (observation.endOffsets() != null
+                                || !observation.absentRows().isEmpty())) {
                     interval = SUSPECT_INTERVAL;
                 }
             }
@@ -129,14 +137,24 @@ final class LostDeleteMonitor {
             TaskProgress progress,
             Supplier<Map<Integer, Long>> readEndOffsets)
             throws SQLException {
+        Epoch currentEpoch = new Epoch(
+                progress.snapshots().runHash(),
+                progress.sourceTable() instanceof TableIdentity identity ? identity.fileNodesByRelation() : Map.of());
+        if (!currentEpoch.equals(epoch)) {
+            epoch = currentEpoch;
+            isVerified = false;
+            // An absent key stays a proof, but a present one may have been loaded again since.
+            if (observation != null && observation.absentRows().isEmpty()) {
+                observation = null;
+            }
+        }
         Observation previous = observation;
-        int runHash = progress.snapshots().runHash();
         Set<StoredRow> absentRows = probe.findAbsentRows(table, oldestRows);
-        if (absentRows.isEmpty() && !oldestRows.isEmpty() && verifiedRunHash != null && verifiedRunHash == runHash) {
+        if (absentRows.isEmpty() && !oldestRows.isEmpty() && isVerified) {
             error = null;
             return;
         }
-        verifiedRunHash = null;
+        isVerified = false;
         boolean isConsumed =
                 previous != null && previous.endOffsets() != null && progress.coversOffsets(previous.endOffsets());
         if (isConsumed || !progress.offsets().equals(scannedOffsets)) {
@@ -150,7 +168,7 @@ final class LostDeleteMonitor {
         if (isConsumed && staysAbsent) {
             stopReason = "the table has rows that were deleted in the source table without an event";
         } else if (isConsumed && isUnchanged) {
-            verifiedRunHash = runHash;
+            isVerified = true;
             observation = null;
         } else {
             Observation next = previous != null && (staysAbsent || isUnchanged)
