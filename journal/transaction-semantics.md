@@ -44,6 +44,7 @@ overwrote the key of a transaction whose other rows it kept. Such a keyed table 
 | Chosen: the copy also writes keys that no table has, one for each table that it has read | The commit shard's conflict window checks them like any other. Such a commit is sent alone, not in a group. After a failover of that shard, a reload that needs its boundary fails with `40001`. |
 
 In the other order, the `TRUNCATE` commits between the copy's read and its commit. The copy then fails, by a check of the catalog.
+A tester, which is a model, found two omissions: a source that reached the load through an `UPDATE`, and a table that was dropped and created again. The check now goes by name.
 
 A table that the transaction has read and then removes must be unchanged since the read. The commit shard forgets old writes, so the gateway first checks the log up to a fresh cut, and sends a condition since that cut.
 

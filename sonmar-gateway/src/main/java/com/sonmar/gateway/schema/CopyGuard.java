@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Keeps a transaction's loads from restoring rows that another session truncates. A load that depends on rows from before a TRUNCATE
+ * Keeps a transaction's loads from restoring rows that another session truncates or drops. A load that depends on rows from before a TRUNCATE
  * precedes it, so it must not stay in a table that the TRUNCATE empties:
  *
  * <ul>
@@ -65,27 +65,28 @@ final class CopyGuard {
 
     private void checkCatalog(Catalog latest) {
         catalogsBySourceId.forEach((sourceId, earlier) -> {
-            if (!isTruncated(sourceId, earlier, latest)) {
+            if (!isEmptied(earlier.findTable(sourceId), earlier, latest)) {
                 return;
             }
             for (TableDefinition target : targetsById.values()) {
-                if (isTruncated(target.id(), earlier, latest)) {
+                if (isEmptied(earlier.findTable(target.name()), earlier, latest)) {
                     throw SqlState.SERIALIZATION_FAILURE.toException(
-                            "another session has truncated table \"%s\" and the rows that this transaction read before it wrote to that table",
+                            "another session has truncated or replaced table \"%s\", and removed rows that this transaction read before it wrote to that table",
                             target.name());
                 }
             }
         });
     }
 
-    private static boolean isTruncated(long tableId, Catalog earlier, Catalog later) {
-        Optional<Long> laterVersion = findTruncateVersion(later, tableId);
-        return findTruncateVersion(earlier, tableId)
-                .filter(version -> version < laterVersion.orElse(version))
-                .isPresent();
-    }
-
-    private static Optional<Long> findTruncateVersion(Catalog catalog, long tableId) {
-        return catalog.findTable(tableId).map(TableEntry::definition).map(TableDefinition::truncateVersion);
+    /** Returns whether {@code entry}, which is of {@code earlier}, is truncated in {@code later} or no longer has its name. */
+    private static boolean isEmptied(Optional<TableEntry> entry, Catalog earlier, Catalog later) {
+        if (entry.isEmpty() || later.getVersion() <= earlier.getVersion()) {
+            return false;
+        }
+        TableDefinition table = entry.get().definition();
+        return later.findTable(table.name())
+                .map(TableEntry::definition)
+                .filter(current -> current.id() == table.id() && current.truncateVersion() == table.truncateVersion())
+                .isEmpty();
     }
 }

@@ -234,9 +234,7 @@ final class Transaction {
         }
         List<PlanNode.Scan> scans = command.listUsedColumns();
         Supplier<PinnedCut> readCut = isRepeatableRead ? cuts::getTransactionCutForWrite : cuts::getSharedCut;
-        if (command instanceof WriteCommand.Insert insert) {
-            insert.listSourceTables().forEach(table -> schemaChanges.recordCopySource(table, readCut.get()));
-        }
+        command.listSourceTables().forEach(table -> schemaChanges.recordCopySource(table, readCut.get()));
         schemaChanges.recordWrite(command, cuts.getSharedCut());
         scans.forEach(scan -> schemaChanges.recordRead(scan, readCut.get()));
         long rowCount = buffer.add(command, options, isRepeatableRead ? cuts::getTransactionCutForWrite : null);

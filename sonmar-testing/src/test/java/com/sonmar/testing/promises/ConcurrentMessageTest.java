@@ -121,6 +121,25 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows(table, "");
     }
 
+    @Test
+    void reloadFailsBesideACopyThroughAnUpdate() throws SQLException {
+        createAppendOnlyTables();
+        second.execute("INSERT INTO source VALUES (19, 0)");
+        first.execute("BEGIN; TRUNCATE target;" + LOAD);
+        second.execute("UPDATE source SET n = (SELECT min(n) FROM target); INSERT INTO target TABLE source");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "9:90 19:90");
+    }
+
+    @Test
+    void copyOfDroppedRowsFailsInTheReplacedTable() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TABLE target");
+        second.execute("DROP TABLE target; CREATE TABLE target (id int, n bigint);" + LOAD);
+        first.assertFails("40001", "INSERT INTO target VALUES (19, 90); COMMIT");
+        assertRows("target", "1:10");
+    }
+
     /** The concurrent transaction would follow the reload in {@code target}, and precede it in {@code source}. */
     @Test
     void reloadOverwritesNoKeyOfATransactionThatItKeeps() throws SQLException {
