@@ -38,7 +38,7 @@ public final class ArchiveSettings {
     public static final Setting<Long> KEY_INDEX_SIZE = Setting.ofByteSize(
             "archive.key-index-size",
             "8GiB",
-            "Off-heap memory and spill files of a worker or tiering node for the indexes of archived primary keys. Beyond it, indexes are evicted and built again on demand.");
+            "Off-heap memory and spill files of a worker or tiering node for the indexes of archived primary keys, and the columns from which views read previous versions. Beyond it, both are evicted and built again on demand.");
 
     public static final List<Setting<?>> ALL = List.of(
             ENDPOINTS,

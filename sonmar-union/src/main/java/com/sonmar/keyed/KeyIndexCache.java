@@ -15,11 +15,10 @@ import com.sonmar.common.schema.TableDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the keys of row groups and the filters of files from their key columns, and keeps a bounded number of bytes of them. Thread-safe. */
+/** Builds the keys of row groups and the filters of files from their key columns, and keeps a bounded number of bytes of them and of the {@link VersionColumns}. Thread-safe. */
 final class KeyIndexCache {
     static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -51,7 +50,7 @@ final class KeyIndexCache {
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .maximumWeight(maxBytes)
                 .<Key, KeyIndex>weigher((_, index) -> Math.toIntExact(ENTRY_BYTES + index.getSizeInBytes()))
-                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .executor(Runnable::run)
                 .buildAsync();
     }
 
@@ -102,8 +101,9 @@ final class KeyIndexCache {
         return new Key(file.path(), rowGroup.index(), new Column(column.id(), "", column.type(), true));
     }
 
+    /** The build has its own thread, so that canceling one query does not fail the others that share it. */
     private CompletableFuture<KeyIndex> loadIndex(Key key, Supplier<KeyIndex> builder) {
-        return indexes.get(key, _ -> builder.get());
+        return indexes.get(key, (_, _) -> CompletableFuture.supplyAsync(builder, Thread::startVirtualThread));
     }
 
     private RowGroupKeys buildKeys(TableDefinition table, ArchiveFile file, RowGroup rowGroup) {

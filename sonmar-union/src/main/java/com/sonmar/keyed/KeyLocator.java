@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -36,7 +36,7 @@ public final class KeyLocator {
     private final AsyncCache<String, FileSearcher> searchers = Caffeine.newBuilder()
             .expireAfterAccess(KeyIndexCache.IDLE_TIMEOUT)
             .maximumSize(MAX_SEARCHER_COUNT)
-            .executor(Executors.newVirtualThreadPerTaskExecutor())
+            .executor(Runnable::run)
             .buildAsync();
 
     /** The results of {@link #findSupersededRows} by end position. Neither the maps nor the bitmaps change. */
@@ -126,6 +126,9 @@ public final class KeyLocator {
     }
 
     public FileSearcher getSearcher(TableDefinition table, ArchiveFile file) {
-        return Futures.getResult(searchers.get(file.path(), _ -> new FileSearcher(table, file, reader, indexes)));
+        return Futures.getResult(searchers.get(
+                file.path(),
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> new FileSearcher(table, file, reader, indexes), Thread::startVirtualThread)));
     }
 }

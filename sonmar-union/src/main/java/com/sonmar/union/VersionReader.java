@@ -114,6 +114,10 @@ final class VersionReader {
 
         private int matchCount;
 
+        /** Keeps the compiler from removing the loads that overlap the cache misses of a row's columns. */
+        @SuppressWarnings("unused")
+        private int prefetchedSum;
+
         ShardRead(
                 Projection projection,
                 Cache<RowGroupKey, List<ColumnBlocks>> rowGroups,
@@ -187,6 +191,11 @@ final class VersionReader {
             for (int index = 0; index < rows.length; index++) {
                 rows[index] = getRow(start + index) - firstRow;
                 positions[index] = changes.positions()[(int) matches[start + index]];
+            }
+            for (ColumnBlocks column : blocks) {
+                if (column instanceof PackedBlocks packed) {
+                    prefetchedSum += packed.prefetchRow(getRow(start) - rowGroup.firstRow(), rowGroup.rowCount());
+                }
             }
             List<EncodedColumn> encoded = new ArrayList<>(blocks.size());
             for (ColumnBlocks column : blocks) {

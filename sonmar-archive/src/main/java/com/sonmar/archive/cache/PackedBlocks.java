@@ -34,6 +34,13 @@ public record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
                 bytes, bytes.getInt(block * DIRECTORY_ENTRY_BYTES + START_OFFSET), rowCount, getSummary(block));
     }
 
+    /** Loads the header of the block of {@code row}, and the byte at which evenly packed values would have that row. Returns their sum. */
+    public int prefetchRow(int row, int rowCount) {
+        int start = bytes.getInt(row / Batch.TARGET_ROW_COUNT * DIRECTORY_ENTRY_BYTES + START_OFFSET);
+        int offset = (int) ((long) bytes.capacity() * (row % Batch.TARGET_ROW_COUNT) / rowCount);
+        return bytes.get(start) + bytes.get(Math.min(bytes.capacity() - 1, start + offset));
+    }
+
     /** Copies blocks that are on the heap. */
     public PackedBlocks copyOffHeap(SpillableMemory memory) {
         return new PackedBlocks(memory.allocateImmutable(bytes.array(), bytes.capacity())

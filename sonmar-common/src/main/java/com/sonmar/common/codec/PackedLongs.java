@@ -221,7 +221,7 @@ public final class PackedLongs {
     }
 
     /** Includes the padding that lets the last value be read with a 64-bit load. */
-    private static int getByteCount(int count, int width) {
+    static int getByteCount(int count, int width) {
         return width == 0 ? 0 : Math.toIntExact((long) count * width / Byte.SIZE + Long.BYTES);
     }
 }

@@ -52,10 +52,9 @@ final class ScatteredRows {
 
     private static void appendEntry(ByteBuffer bytes, int dictionaryStart, int row, VectorBuilder output) {
         int lengthsStart = dictionaryStart + Integer.BYTES;
-        int lengthBitCount = bytes.getInt(dictionaryStart) * bytes.get(lengthsStart + Long.BYTES);
         int dataStart = lengthsStart
                 + PACKED_HEADER_BYTES
-                + (lengthBitCount == 0 ? 0 : lengthBitCount / Byte.SIZE + Long.BYTES)
+                + PackedLongs.getByteCount(bytes.getInt(dictionaryStart), bytes.get(lengthsStart + Long.BYTES))
                 + Integer.BYTES;
         int entry = (int) readPackedValue(bytes, dataStart + bytes.getInt(dataStart - Integer.BYTES), row);
         int entryStart = dataStart;
