@@ -57,6 +57,9 @@ Each file here records one design decision: the problem, the options with their 
 - [partial-invalidation](partial-invalidation.md): How views and segments outlast changes of columns, shards and the workload.
 - [shared-refreshes](shared-refreshes.md): How many dashboards refresh one view.
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
+- [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
+- [change-reads](change-reads.md): How long a refresh waits for the log's changes.
+- [segment-files](segment-files.md): What a cold start spends, and which rows outlive a worker's process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
 - [saved-views](saved-views.md): How views outlive a restart of all workers.

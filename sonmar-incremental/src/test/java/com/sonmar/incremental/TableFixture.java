@@ -39,6 +39,7 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
+import com.sonmar.incremental.segment.SegmentDirectory;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
@@ -139,6 +140,7 @@ public final class TableFixture implements AutoCloseable {
                 new ChangeReader(archive, tails, reader, columnCache, locator),
                 memory,
                 new RowScheduler(),
+                new SegmentDirectory(directory.resolve("segments"), "log", log, SegmentDirectory.MIN_STORE_BYTES),
                 0,
                 offHeapBytes);
         List<TableEntry> entries = new ArrayList<>();
@@ -176,6 +178,19 @@ public final class TableFixture implements AutoCloseable {
 
     public StoreContext getContext() {
         return context;
+    }
+
+    /** Returns the context of a new process of the log {@code logId}, which saves every store in {@code directory}. */
+    public StoreContext createContext(Path directory, String logId) {
+        return new StoreContext(
+                context.snapshots(),
+                context.splits(),
+                context.changes(),
+                context.memory(),
+                context.scheduler(),
+                new SegmentDirectory(directory, logId, log, 0),
+                0,
+                context.maxDiskBytes());
     }
 
     public Positions getPositions() {
@@ -241,21 +256,27 @@ public final class TableFixture implements AutoCloseable {
 
     /** Commits the first snapshot of {@code orders}, whose changes so far are inserts of different keys. Returns its files. */
     public List<ArchiveFile> archiveOrders() {
-        TableCut cut = getCut("orders");
+        return archiveTail("orders");
+    }
+
+    /** Like {@link #archiveOrders}, for any table and any later snapshot. */
+    public List<ArchiveFile> archiveTail(String tableName) {
+        TableCut cut = getCut(tableName);
         TableDefinition table = cut.getDefinition();
         List<Integer> columns = IntStream.concat(
                         IntStream.range(0, table.columns().size()),
                         Stream.of(HiddenColumn.values()).mapToInt(HiddenColumn::getIndex))
                 .boxed()
                 .toList();
-        long[] endOffsets = new long[table.bucketCount()];
+        LogCoverage coverage = archive.loadCoverage(cut.entry());
+        long[] endOffsets = coverage.offsets().clone();
         List<WrittenFile> files = new ArrayList<>();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             TailView tail = tails.getView(
                     cut.entry(),
                     new LogRange(
                             shard,
-                            cut.entry().startPositions().get(shard),
+                            coverage.positions().get(shard),
                             cut.positions().values()[shard]));
             tail.advanceOffsets(endOffsets);
             List<Batch> batches = new ArrayList<>();
@@ -267,8 +288,12 @@ public final class TableFixture implements AutoCloseable {
                     .boxed()
                     .collect(Collectors.groupingBy(row -> times[row] / (86_400 * SECOND)))
                     .values()) {
-                DataFileWriter writer =
-                        new DataFileWriter(archive.getStore(), getLocations(table), table, shard, 1 << 26);
+                DataFileWriter writer = new DataFileWriter(
+                        archive.getStore(),
+                        getLocations(table),
+                        table,
+                        table.isKeyed() ? shard : ArchiveFile.ANY_SHARD,
+                        1 << 26);
                 writer.appendRows(rows.select(Ints.toArray(dayRows), dayRows.size()));
                 files.addAll(writer.finishFiles());
             }
@@ -276,11 +301,8 @@ public final class TableFixture implements AutoCloseable {
         commitChange(
                 cut.entry(),
                 new SnapshotChange.Tiering(
-                        archive.loadCoverage(cut.entry()),
-                        new LogCoverage(cut.positions().toList(), endOffsets),
-                        files,
-                        Map.of()));
-        return archive.loadSnapshot(catalog.getTable("orders")).planFiles(ScanBounds.ALL);
+                        coverage, new LogCoverage(cut.positions().toList(), endOffsets), files, Map.of()));
+        return archive.loadSnapshot(catalog.getTable(tableName)).planFiles(ScanBounds.ALL);
     }
 
     private void commitEvents(List<List<Object>> rows, Function<List<WrittenFile>, SnapshotChange> change) {

@@ -153,7 +153,11 @@ final class DeltaEvaluator {
     }
 
     private void addScans(Input input, List<SegmentRead> reads, boolean isInverted) {
+        if (reads.isEmpty()) {
+            return;
+        }
         Fragment fragment = input.fragment;
+        ScanPlan plan = ScanPlan.create(fragment);
         RowLookup lookup = new RowLookup(
                 new ScanBounds(input.translation.translateKeys(fragment.bounds().ranges())));
         BitSet excludedShards = StoreSource.complementShards(request.cut(), request.shards());
@@ -167,7 +171,6 @@ final class DeltaEvaluator {
                 }
             }
             if (!scans.isEmpty()) {
-                ScanPlan plan = ScanPlan.create(fragment);
                 FragmentExecutor executor =
                         new FragmentExecutor(plan.remainingStages(), fragment.output(), fragment.context(), memory);
                 (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);

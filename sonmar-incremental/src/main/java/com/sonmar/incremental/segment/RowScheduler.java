@@ -38,6 +38,13 @@ public final class RowScheduler implements AutoCloseable {
     /** A thread's vectors and states take up to about this much heap. */
     private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
+    /** So many long jobs wait only while many views start, and then no refresh needs the cores that they usually leave free. */
+    private static final int MIN_BACKLOG_JOB_COUNT = 24;
+
+    private final int maxThreadCount =
+            HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
+    private final int usualThreadCount = Math.min(maxThreadCount, 8 + maxThreadCount / 8);
+    private int backgroundJobCount;
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
     private final AtomicLong nextSequence = new AtomicLong();
@@ -45,10 +52,8 @@ public final class RowScheduler implements AutoCloseable {
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
 
     public RowScheduler() {
-        int threadCount = HeapLimit.scaleCount(
-                HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
-        foreground = createPool("view-", Math.min(threadCount, 8 + threadCount / 8), Thread.NORM_PRIORITY);
-        background = createPool("view-start-", Math.min(threadCount, 8 + threadCount / 8), Thread.MIN_PRIORITY + 1);
+        foreground = createPool("view-", Thread.NORM_PRIORITY);
+        background = createPool("view-start-", Thread.MIN_PRIORITY + 1);
     }
 
     /**
@@ -103,6 +108,7 @@ public final class RowScheduler implements AutoCloseable {
         List<RankedTask<T>> futures = tasks.stream()
                 .map(task -> new RankedTask<>(task, rank, nextSequence.getAndIncrement()))
                 .toList();
+        countJob(pool, 1);
         try {
             futures.forEach(pool::execute);
             return futures.stream().map(Futures::getResult).toList();
@@ -110,13 +116,29 @@ public final class RowScheduler implements AutoCloseable {
             throw new SonmarException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down", e);
         } finally {
             futures.forEach(future -> future.cancel(true));
+            countJob(pool, -1);
         }
     }
 
-    private static ThreadPoolExecutor createPool(String name, int threadCount, int priority) {
+    private void countJob(ThreadPoolExecutor pool, int difference) {
+        if (pool == background) {
+            synchronized (background) {
+                backgroundJobCount += difference;
+                if (backgroundJobCount == MIN_BACKLOG_JOB_COUNT && pool.getCorePoolSize() < maxThreadCount) {
+                    pool.setMaximumPoolSize(maxThreadCount);
+                    pool.setCorePoolSize(maxThreadCount);
+                } else if (backgroundJobCount == 0 && pool.getCorePoolSize() > usualThreadCount) {
+                    pool.setCorePoolSize(usualThreadCount);
+                    pool.setMaximumPoolSize(usualThreadCount);
+                }
+            }
+        }
+    }
+
+    private ThreadPoolExecutor createPool(String name, int priority) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
+                usualThreadCount,
+                usualThreadCount,
                 1,
                 TimeUnit.MINUTES,
                 new PriorityBlockingQueue<>(),

@@ -12,5 +12,6 @@ public record StoreContext(
         ChangeReader changes,
         SpillableMemory memory,
         RowScheduler scheduler,
+        SegmentDirectory directory,
         long maxPreloadedRowCount,
         long maxDiskBytes) {}
