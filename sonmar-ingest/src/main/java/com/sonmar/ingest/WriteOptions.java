@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.google.common.hash.HashCode;
+import com.sonmar.union.Cut;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     differs. It is called during {@link WriteTransaction#add} or never, and is null for rows that do not come from SQL.
  * @param precedingDelete the session's last DELETE from the table in an earlier transaction, if no load with a key has succeeded since
  * @param syntaxText returns the syntax tree and the parameters, by which releases 0.1.0 and 0.2.0 identified a statement
+ * @param freshCut a cut that is fresh for this write and pinned during {@link WriteTransaction#add}; null if the write resolves its own
  */
 public record WriteOptions(
         String timeZone,
@@ -21,12 +23,13 @@ public record WriteOptions(
         @Nullable String userName,
         @Nullable Supplier<HashCode> statementDigest,
         @Nullable PrecedingDelete precedingDelete,
-        @Nullable Supplier<String> syntaxText) {
+        @Nullable Supplier<String> syntaxText,
+        @Nullable Cut freshCut) {
     /** @param executionId differs between any two executions of the statement with {@code digest}, also in different sessions */
     public record PrecedingDelete(HashCode digest, long executionId) {}
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey, @Nullable String userName) {
-        this(timeZone, idempotencyKey, userName, null, null, null);
+        this(timeZone, idempotencyKey, userName, null, null, null, null);
     }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {

@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.union.Cut;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,13 @@ final class SessionCuts {
         return resolver.formatToken(cut.getCut());
     }
 
-    /** Records a write that resolves its own cut. A later read must not precede that one, as the shared cut does. */
+    /** Returns the shared cut for its first write, which saves a round. It would give the later writes of a batch needless conflicts. */
+    @Nullable
+    Cut findCutForWrite() {
+        return sharedCut == null || isSharedCutBeforeWrite ? null : sharedCut.getCut();
+    }
+
+    /** Records a write that may have resolved its own cut. A later read must not precede that one, as the shared cut does. */
     void recordWriteAtOwnCut() {
         isSharedCutBeforeWrite = true;
     }

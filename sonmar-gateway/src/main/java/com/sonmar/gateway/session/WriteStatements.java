@@ -95,7 +95,8 @@ record WriteStatements(GatewaySession session) {
                 session.getUser().name(),
                 Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
                 transaction.getRetryHistory().findDelete(command.table().id()),
-                () -> statement.syntax() + " " + clientValues);
+                () -> statement.syntax() + " " + clientValues,
+                session.getCuts().findCutForWrite());
         return transaction.addWrite(tagFormatter, command, options);
     }
 

@@ -52,6 +52,7 @@ public final class CutEvaluator implements AutoCloseable {
         this.transactionCut = transactionCut;
         timeZone = options.timeZone();
         userName = options.userName();
+        cut = transactionCut == null ? options.freshCut() : null;
     }
 
     /** Returns an evaluator that only reads stored rows, at a cut that the caller keeps pinned. It need not be closed. */

@@ -9,6 +9,7 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteFixture;
+import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteService;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.CommitResult;
@@ -51,6 +52,20 @@ class ConflictReplayTest extends WriteFixture {
                         .sum())
                 .as("unchanged keys are not written twice")
                 .isLessThan(2L * rowCount + 12);
+    }
+
+    @Test
+    void readsAtTheSessionsCutUntilAConflict() {
+        gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
+        WriteOptions options = new WriteOptions(
+                "UTC", null, null, null, null, null, cluster.resolveFreshCut().getCut());
+        cluster.calls.clear();
+
+        gateway.execute(createIncrement(Expressions.TRUE), options);
+        assertThat(cluster.calls).doesNotContain("resolveFreshCut");
+
+        gateway.execute(createIncrement(Expressions.TRUE), options);
+        assertThat(readCounters()).containsExactly(Map.entry(0L, 2L));
     }
 
     @Test

@@ -248,7 +248,13 @@ class IdempotentRetryTest extends WriteFixture {
 
     private static WriteOptions createOptionsAfterDelete(String key, long executionId) {
         return new WriteOptions(
-                "UTC", key, null, null, new WriteOptions.PrecedingDelete(digestText("delete"), executionId), null);
+                "UTC",
+                key,
+                null,
+                null,
+                new WriteOptions.PrecedingDelete(digestText("delete"), executionId),
+                null,
+                null);
     }
 
     private static CommitOutcome replaceCounters(WriteService service) {
