@@ -12,10 +12,12 @@ import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import java.nio.IntBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +48,8 @@ public final class DataFileWriter {
 
     private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
 
+    private static final Duration MAX_KEY_ORDERED_PERIOD = Duration.ofMinutes(10);
+
     /** A batch that is larger than this part of the buffer is divided. */
     private static final int MIN_BATCHES_PER_BUFFER = 16;
 
@@ -66,6 +70,18 @@ public final class DataFileWriter {
     private record FilePlan(@Nullable Integer day, List<RowGroupPlan> rowGroups) {}
 
     private record RowGroupPlan(int[] rows, List<EncodedChunk> chunks) {}
+
+    /** @param keys empty unless {@link StoredColumns#hasIntegerKey} */
+    private record BufferedRows(int[] variableBytesByRow, List<LongVector> keys) {
+        int[] sortByKey(int[] rows) {
+            if (keys.isEmpty()) {
+                return rows;
+            }
+            int[] order = RadixSorter.sortRows(Transforms.mapList(keys, key -> key.select(rows, rows.length)));
+            Arrays.setAll(order, index -> rows[order[index]]);
+            return order;
+        }
+    }
 
     /**
      * Creates a writer, which needs about twice {@code maxBufferBytes} of heap.
@@ -141,9 +157,6 @@ public final class DataFileWriter {
         uploads.clear();
         flushCount++;
         List<FilePlan> plans = planFiles();
-        if (StoredColumns.hasIntegerKey(table)) {
-            sortRowGroupsByKey(plans);
-        }
         ArrayPool rowGroupArrays = ArrayPool.createAllocating();
         ArrayPool encoderArrays = ArrayPool.createAllocating();
         for (int column = 0; column < columns.size(); column++) {
@@ -163,34 +176,25 @@ public final class DataFileWriter {
     }
 
     private List<FilePlan> planFiles() {
-        Integer sortColumn = StoredColumns.findSortColumn(table);
-        int[] variableBytesByRow = buffer.getVariableBytesByRow();
+        // The buffer reuses the array of the column that it has read last.
+        List<LongVector> keys = StoredColumns.hasIntegerKey(table)
+                ? Transforms.mapList(
+                        table.primaryKey(),
+                        column -> LongVector.of(
+                                Arrays.copyOf(((LongVector) buffer.readColumn(column)).values(), buffer.getRowCount())))
+                : List.of();
+        BufferedRows rows = new BufferedRows(buffer.getVariableBytesByRow(), keys);
         if (table.timeColumn() != null) {
-            return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()), variableBytesByRow);
+            return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()), rows);
         }
+        Integer sortColumn = StoredColumns.findSortColumn(table);
         return List.of(planFile(
-                sortColumn == null
-                        ? IntStream.range(0, buffer.getRowCount()).toArray()
+                sortColumn == null || !keys.isEmpty()
+                        ? rows.sortByKey(
+                                IntStream.range(0, buffer.getRowCount()).toArray())
                         : RadixSorter.sortRows((LongVector) buffer.readColumn(sortColumn)),
                 null,
-                variableBytesByRow));
-    }
-
-    /**
-     * Orders the rows within each row group by key, so that a key index needs no row numbers. The row groups
-     * keep their rows, and so their bounds of time.
-     */
-    private void sortRowGroupsByKey(List<FilePlan> plans) {
-        for (int column : table.primaryKey().reversed()) {
-            LongVector values = (LongVector) buffer.readColumn(column);
-            for (FilePlan plan : plans) {
-                for (RowGroupPlan rowGroup : plan.rowGroups()) {
-                    int[] rows = rowGroup.rows().clone();
-                    int[] order = RadixSorter.sortRows(values.select(rows, rows.length));
-                    Arrays.setAll(rowGroup.rows(), index -> rows[order[index]]);
-                }
-            }
-        }
+                rows));
     }
 
     /** The last column, the row identities, is stored only for imported rows. */
@@ -214,7 +218,7 @@ public final class DataFileWriter {
                 : vector.select(rows, rows.length);
     }
 
-    private List<FilePlan> planFilesByDay(LongVector times, int[] variableBytesByRow) {
+    private List<FilePlan> planFilesByDay(LongVector times, BufferedRows rows) {
         List<FilePlan> plans = new ArrayList<>();
         int[] order = RadixSorter.sortRows(times);
         List<TimePeriod.DayRows> days = new ArrayList<>();
@@ -224,7 +228,7 @@ public final class DataFileWriter {
                     findPartitionPoint(start, order.length, index -> Objects.equals(day, getDay(times, order[index])));
             int denseStart = day == null ? end : findDenseStart(times.values(), order, start, end);
             if (end - denseStart >= SMALL_FILE_ROW_COUNT) {
-                plans.add(planFile(Arrays.copyOfRange(order, denseStart, end), day, variableBytesByRow));
+                plans.add(planTimedFile(Arrays.copyOfRange(order, denseStart, end), day, times, rows));
             } else {
                 denseStart = end;
             }
@@ -236,10 +240,11 @@ public final class DataFileWriter {
         for (List<TimePeriod.DayRows> fileDays : TimePeriod.planFiles(days)) {
             IntBuffer fileOrder = IntBuffer.allocate(TimePeriod.countRows(fileDays));
             fileDays.forEach(day -> fileOrder.put(order, day.firstRow(), day.rowCount()));
-            plans.add(planFile(
+            plans.add(planTimedFile(
                     fileOrder.array(),
                     fileDays.size() == 1 ? fileDays.getFirst().day() : null,
-                    variableBytesByRow));
+                    times,
+                    rows));
         }
         return plans;
     }
@@ -258,14 +263,24 @@ public final class DataFileWriter {
         return times.isNull(row) ? null : TimePeriod.toDay(table, times.values()[row]);
     }
 
-    private FilePlan planFile(int[] order, @Nullable Integer day, int[] variableBytesByRow) {
+    /** {@code order} is that of {@code times}. If the file covers only minutes, its row groups divide the keys instead, so that a key is searched in one. */
+    private FilePlan planTimedFile(int[] order, @Nullable Integer day, LongVector times, BufferedRows rows) {
+        boolean isShort = day != null
+                && times.values()[order[order.length - 1]] - times.values()[order[0]]
+                        <= StoredColumns.getTimeUnitsPerDay(table)
+                                / Duration.ofDays(1).dividedBy(MAX_KEY_ORDERED_PERIOD);
+        return planFile(isShort ? rows.sortByKey(order) : order, day, rows);
+    }
+
+    /** The rows of each row group are sorted by key, so that a key index needs no row numbers. */
+    private FilePlan planFile(int[] order, @Nullable Integer day, BufferedRows rows) {
         List<RowGroupPlan> rowGroups = new ArrayList<>();
         int maxRowGroupSize = day == null && table.timeColumn() != null ? MULTI_DAY_ROW_GROUP_SIZE : DAY_ROW_GROUP_SIZE;
         int rowGroupSize = Math.ceilDiv(order.length, Math.ceilDiv(order.length, maxRowGroupSize));
         for (int start = 0, end = 0; start < order.length; start = end) {
             int maxEnd = Math.min(order.length, start + rowGroupSize);
             for (long variableBytes = 0; end < maxEnd; end++) {
-                variableBytes += variableBytesByRow[order[end]];
+                variableBytes += rows.variableBytesByRow()[order[end]];
                 long fixedBytes = (end + 1L - start) * buffer.getFixedRowBytes();
                 if (end > start
                         && (variableBytes > MAX_ROW_GROUP_VARIABLE_BYTES
@@ -273,7 +288,7 @@ public final class DataFileWriter {
                     break;
                 }
             }
-            rowGroups.add(new RowGroupPlan(Arrays.copyOfRange(order, start, end), new ArrayList<>()));
+            rowGroups.add(new RowGroupPlan(rows.sortByKey(Arrays.copyOfRange(order, start, end)), new ArrayList<>()));
         }
         return new FilePlan(day, rowGroups);
     }

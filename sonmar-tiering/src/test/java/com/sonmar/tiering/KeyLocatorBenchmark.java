@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Measures the key indexes of {@code -Dkeys} archived keys in 16 shards, in each of {@code -Dkey.orders}: {@code sequential} and {@code random}.
- * Half of the changes update a uniformly drawn archived key, and half insert one.
+ * A file covers {@code -Dfile.minutes}. Half of the changes update a uniformly drawn archived key, and half insert one.
  */
 class KeyLocatorBenchmark {
     private static final int SHARD_COUNT = 16;
@@ -49,7 +49,11 @@ class KeyLocatorBenchmark {
                         long[] ids = new long[FILE_ROW_COUNT];
                         long firstIndex = (long) (file % filesPerShard) * FILE_ROW_COUNT;
                         Arrays.setAll(ids, row -> toKey(file / filesPerShard, firstIndex + row, isRandom));
-                        return KeyedFiles.writeFile(fixture.store, KeyedFiles.TABLE, ids);
+                        return KeyedFiles.writeFile(
+                                fixture.store,
+                                KeyedFiles.TABLE,
+                                ids,
+                                Duration.ofMinutes(Long.getLong("file.minutes", 5)));
                     })
                     .toList();
             SpillableMemory memory = new SpillableMemory(1 << 30, directory);

@@ -8,6 +8,7 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.keyed.KeyChangeLog;
@@ -15,6 +16,7 @@ import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyLocator;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,7 +74,8 @@ class KeyLocatorTest {
         ArchiveFile file = KeyedFiles.writeFile(
                 fixture.store,
                 isSortedByKey ? TABLE : unkeyed,
-                random.longs(ROW_COUNT).map(id -> id * 2).toArray());
+                random.longs(ROW_COUNT).map(id -> id * 2).toArray(),
+                Duration.ofHours(1));
         long[] idsByRow = readIds(file);
         KeyLocator locator = createLocator(maxIndexBytes);
 
@@ -92,13 +96,26 @@ class KeyLocatorTest {
     }
 
     @Test
+    void rowGroupsDivideTheKeysOfAShortPeriodAndTheTimesOfALongOne() {
+        long[] ids = random.longs(ROW_COUNT).toArray();
+        ArchiveFile shortFile = KeyedFiles.writeFile(fixture.store, TABLE, ids, Duration.ofMinutes(10));
+        ArchiveFile longFile = KeyedFiles.writeFile(fixture.store, TABLE, ids, Duration.ofMinutes(11));
+
+        assertThat(readIds(shortFile)).isEqualTo(LongStream.of(ids).sorted().toArray());
+        assertThat(reader.listRowGroups(TABLE, longFile, ScanBounds.ALL).stream()
+                        .flatMap(rowGroup -> Stream.of(rowGroup.minTime(), rowGroup.maxTime())))
+                .hasSizeGreaterThan(2)
+                .isSorted();
+    }
+
+    @Test
     void sequentialKeysTakeUnderOneByteEachAndOnlyInTheSearchedRowGroups() {
         // One shard of 16, whose keys are committed slightly out of order.
         long[] ids = LongStream.range(0, 16L * ROW_COUNT)
                 .map(id -> id ^ 1023)
                 .filter(_ -> random.nextInt(16) == 0)
                 .toArray();
-        ArchiveFile file = KeyedFiles.writeFile(fixture.store, TABLE, ids);
+        ArchiveFile file = KeyedFiles.writeFile(fixture.store, TABLE, ids, Duration.ofHours(1));
         KeyLocator locator = createLocator(1 << 30);
 
         assertThat(locator.findRows(TABLE, file, toDigests(-1, ids[0])).getCardinality())
@@ -119,7 +136,7 @@ class KeyLocatorTest {
     @Test
     void supersededRowsAreThoseOfTheRangeInAnyOrderOfCuts() {
         ArchiveFile file = KeyedFiles.writeFile(
-                fixture.store, TABLE, LongStream.range(0, 1000).toArray());
+                fixture.store, TABLE, LongStream.range(0, 1000).toArray(), Duration.ZERO);
         long[] changedIds = random.longs(200, 0, 1200).toArray();
         KeyLocator locator = createLocator(1 << 30);
 

@@ -12,7 +12,9 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Writes data files of a table with an integer key and a time column, without a catalog. */
@@ -28,12 +30,14 @@ final class KeyedFiles {
 
     private KeyedFiles() {}
 
-    /** Returns one file, whose rows have {@code ids} in ascending order of time. */
-    static ArchiveFile writeFile(ObjectStore store, TableDefinition table, long[] ids) {
+    /** Returns one file, whose rows have {@code ids} in ascending order of time, over a {@code period} of at most a day. */
+    static ArchiveFile writeFile(ObjectStore store, TableDefinition table, long[] ids, Duration period) {
         ObjectLocations locations = new ObjectLocations(ObjectLocations.getTableLocation(store, "keys", 1), "lease");
         DataFileWriter writer =
                 new DataFileWriter(store, locations, table, table.isKeyed() ? 0 : ArchiveFile.ANY_SHARD, 1 << 30);
-        Vector times = LongVector.of(LongStream.range(0, ids.length).toArray());
+        Vector times = LongVector.of(LongStream.range(0, ids.length)
+                .map(row -> row * TimeUnit.MICROSECONDS.convert(period) / ids.length)
+                .toArray());
         Vector zeros = LongVector.of(new long[ids.length]);
         writer.appendRows(Batch.of(LongVector.of(ids), times, zeros, zeros, zeros));
         List<WrittenFile> files = writer.finishFiles();
