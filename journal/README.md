@@ -46,7 +46,7 @@ Each file here records one design decision: the problem, the options with their 
 ## Dashboard refreshes
 
 - [union-read](union-read.md): How a query merges a snapshot with the log beyond it, at any cut.
-- [key-locator](key-locator.md): How a changed key finds its archived row among many files.
+- [key-locator](key-locator.md): How a changed key finds its archived row and its previous version, in under a byte for each sequential key.
 - [long-tail-memory](long-tail-memory.md): How workers bound their memory while tiering is paused.
 - [aggregate-cache](aggregate-cache.md): The first incremental design, which views replaced.
 - [views](views.md): Incremental views, and why they replaced the aggregate cache.

@@ -27,4 +27,4 @@ Starting A with an empty disk declares that A is the damaged one, and ends the w
 | --- | --- | --- |
 | The metadata leader has diverged | Followers compare their digests with the leader's, so each takes itself for the damaged one. Comparing digests at the start helps only if all three zxids are equal. After such a leader has committed, each side may hold writes that the other lacks, so no database is discarded. | `EnsembleDivergenceTest.leaderWithADivergedSnapshotRepairsItself` |
 | A busy Kafka source after a restore from the bucket alone | [It needs each stream's sequence numbers in the archive](bugs/restore-loses-offsets-of-idle-source.md). | `KafkaBucketRestoreTest` |
-| Key indexes fill disks | [It needs a stored index](key-locator.md#not-built). Ascending keys do not help a scan: after 100 new keys, `count(*)` on 500,000 archived rows took 14.5 MB on the workers with either kind. | `KeyIndexSizeTest` |
+| Key indexes fill disks | [Fixed later](key-locator.md#decision). Ascending keys do not help a scan: after 100 new keys, `count(*)` on 500,000 archived rows took 14.5 MB on the workers with either kind. | `KeyIndexSizeTest` |

@@ -35,7 +35,7 @@ first needs that file, so a query that prunes a file by time never pays for it. 
 statistics, with the changed keys summarized as up to 1,024 ranges that split at the widest gaps; one range from minimum to
 maximum would select every file after a single update of an old key. For random keys every file of the shard is a candidate and
 must be indexed (about 32 bytes a row with its marks). That does not reach a six-year table; it needs a sorted index
-committed with the snapshot.
+committed with the snapshot. [Compressed indexes of row groups](key-locator.md) replaced these tables later.
 
 **Keys have a fixed width.** One or two integer columns are stored as they are. Other keys are stored as 128 bits of SHA-256,
 which avoids an arena for key bytes and a second memory access on each probe. A faster non-cryptographic hash was rejected
