@@ -21,7 +21,7 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
               EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND condeferrable) AS is_deferrable,
               bool_and(leaf.relreplident = 'f') AS has_full_identity,
               bool_and(leaf.relreplident IN ('f', 'd')) AS logs_primary_key,
-              bool_or(leaf.reltoastrelid <> 0) AS has_toast
+              bool_or(leaf.reltoastrelid <> 0) AS has_toast, bool_or(leaf.relpersistence <> 'p') AS is_unlogged
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
               LEFT JOIN pg_class leaf ON leaf.relkind = 'r' AND leaf.oid IN (SELECT c.oid UNION SELECT relid FROM pg_partition_tree(c.oid))
             WHERE n.nspname || '.' || c.relname = ? AND c.relkind IN ('r', 'p') GROUP BY c.oid""";
@@ -74,6 +74,9 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
             if (table.getBoolean("is_deferrable")) {
                 problems.add("make the primary key of " + tableName + " NOT DEFERRABLE");
             }
+            if (table.getBoolean("is_unlogged")) {
+                problems.add("run SET LOGGED on " + tableName + " and on any partitions of it");
+            }
             boolean hasToastableColumn = checkColumns(table.getLong("id"), target, problems);
             if (!table.getBoolean("logs_primary_key")
                     || (hasToastableColumn
@@ -97,8 +100,8 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
                 fileNodes.put(rows.getLong("id"), rows.getLong("file_node"));
                 if (rows.getObject("attach_version") instanceof Long attachVersion) {
                     attachVersions.put(rows.getLong("id"), attachVersion);
-                    oldestTransactionId = rows.getLong("oldest_transaction_id");
                 }
+                oldestTransactionId = rows.getLong("oldest_transaction_id");
                 if (rows.getString("attname") instanceof String name) {
                     columns.add(new TableIdentity.SourceColumn(
                             rows.getInt("attnum"),

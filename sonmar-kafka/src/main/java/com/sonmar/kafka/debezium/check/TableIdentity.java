@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * @param fileNodesByRelation the {@code relfilenode} of the table and of each partition, by OID
  * @param columns all of the table's
  * @param attachVersionsByPartition the transaction that made each partition a part of the table, by OID
- * @param oldestTransactionId every earlier transaction had ended; 0 for a table without partitions
+ * @param oldestTransactionId every earlier transaction had ended
  */
 public record TableIdentity(
         Map<Long, Long> fileNodesByRelation,

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks tables of a real PostgreSQL, and the settings that a mock of Kafka Connect's REST API returns. */
 class UpstreamCheckTest {
@@ -161,13 +162,13 @@ class UpstreamCheckTest {
             DROP TABLE part                                                     | partition
             ALTER TABLE parts ALTER note TYPE integer USING note * 100          | "note"
             ALTER TABLE parts DROP note, ADD note integer                       | "note"
-            ALTER TABLE parts ALTER other TYPE bigint USING other * 100         | ``
+            ALTER TABLE parts ALTER other TYPE bigint USING other * 100         | rewritten
             ALTER TABLE parts ALTER note SET DEFAULT 5, ADD extra int DEFAULT 5 | ``
             CREATE TABLE later PARTITION OF parts FOR VALUES FROM (10) TO (20)  | ``
             VACUUM FULL parts                                                   | ``
             """)
     void ddlThatChangesCopiedRowsIsDetected(String sql, String expectedProblem) throws Exception {
-        String problems = findProblemsAfter("", sql);
+        String problems = findProblemsAfter("INSERT INTO parts VALUES (1)", sql);
         assertThat(problems).contains(expectedProblem);
         assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
     }
@@ -183,7 +184,9 @@ class UpstreamCheckTest {
             TRUNCATE second; ALTER TABLE parts ALTER other TYPE bigint                             | was truncated
             CREATE TABLE later (LIKE parts); ALTER TABLE parts ATTACH PARTITION later DEFAULT      | ``
             CREATE TABLE later PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (30)           | ``
-            TRUNCATE parts; INSERT INTO parts VALUES (2)                                           | ``
+            TRUNCATE part, second; INSERT INTO parts VALUES (1), (10)                              | was truncated
+            CREATE TABLE later PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (30), (31); COMMIT; TRUNCATE later; INSERT INTO parts VALUES (30) | later was truncated
+            CREATE UNLOGGED TABLE later PARTITION OF parts DEFAULT                                 | SET LOGGED
             VACUUM FULL second                                                                     | ``
             VACUUM FULL parts                                                                      | ``
             """)
@@ -193,6 +196,28 @@ class UpstreamCheckTest {
                 CREATE TABLE loaded (LIKE parts); INSERT INTO loaded VALUES (30)""", sql);
         assertThat(problems).contains(expectedProblem);
         assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
+    }
+
+    @Test
+    void aLoadIntoAnUnloggedTableIsDetected() throws Exception {
+        executeSql(
+                "DROP PUBLICATION dbz_publication; CREATE PUBLICATION dbz_publication FOR ALL TABLES; INSERT INTO orders VALUES (1)");
+        UpstreamCheck check = createCheck(Map.of());
+        TableIdentity identity = check.checkSource(TABLE);
+        executeSql("VACUUM FULL orders");
+        assertThat(check.inspectSource(TABLE, identity).problems()).isNull();
+        executeSql("ALTER TABLE orders SET UNLOGGED; INSERT INTO orders VALUES (2); ALTER TABLE orders SET LOGGED");
+        assertThat(check.inspectSource(TABLE, identity).problems()).contains("orders was truncated, or rewritten");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the catalog keeps no trace of the partition", withExceptions = AssertionError.class)
+    void aPartitionThatExistsOnlyBetweenTwoChecksIsDetected() throws Exception {
+        assertThat(
+                        findProblemsAfter(
+                                "INSERT INTO parts VALUES (1)",
+                                "CREATE TABLE later PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (30); DROP TABLE later"))
+                .isNotEmpty();
     }
 
     @Test
