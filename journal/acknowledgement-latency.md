@@ -100,6 +100,7 @@ Half of a log node's samples are in system calls, mostly wakeups: about 14 conte
 | **Read at the cut that planned the statement** | Chosen. The statement ran two cut rounds, one to plan and one to read. |
 
 Only the first write at a shared cut does so. The later writes of a batch still take fresh cuts, which spares them conflicts.
+Its gain is not established. At a load average of 250, runs in this order gave 1,247 statements a second with it, 1,764 for 032aa99f, 1,263 without it, and 1,548 with it.
 
 ## Compressed uploads
 
