@@ -63,6 +63,7 @@ Each file here records one design decision: the problem, the options with their 
 - [segment-files](segment-files.md): What a cold start spends, and which rows outlive a worker's process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
+- [prepared-panels](prepared-panels.md): The roofline of a refresh, what a prepared panel removes, and what the scheduler costs.
 - [saved-views](saved-views.md): How views outlive a restart of all workers.
 - [request-path](request-path.md): The CPU time of a refresh outside the worker.
 - [worker-latency](worker-latency.md): A worker's collector and thread priorities.

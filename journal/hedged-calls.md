@@ -16,7 +16,8 @@ A scan is hedged only until its first page, and only to workers that hold its sh
 
 For a starved worker, the gateway remembers which of the last eight status polls took over 20 ms. Five make the worker slow, but only if another has none, because a
 pause of the gateway or a saturated host delays all replies. A mean of the latencies was rejected: one garbage collection of 200 ms would move all views.
-This rule has a unit test. It has not been measured under load.
+In one run at 400 queries/s on 32 shared AMD EPYC cores, one of two workers ran for 5 ms of every 100, for 15 s. No query failed. The p99 of the three 5 s periods
+that followed its start was 177, 19 and 42 ms, against 14 to 56 before. The version without the rule was not run.
 
 ## What refreshes wait for in a cold start
 

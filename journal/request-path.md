@@ -133,4 +133,4 @@ Neither is adopted, because their cost for ingest and scans is not measured.
 ## What is left
 
 Folding, bounds, fragments and their encoding take about 40% of the gateway, and all but the merge are the same for every refresh of a panel,
-except for its times. Keeping a panel's fragment, and sending only its ID and bounds, would remove most of that.
+except for its times. [Prepared panels](prepared-panels.md) remove the encoding and the analysis of the fragment.

@@ -23,3 +23,8 @@ opens at the snapshot of the oldest state, and then adopts newer ones as usual. 
 newest snapshot, so requests wait for the restore, for up to 10 s.
 
 An idle view over history used to keep the snapshot of its last request while it was stepped in the background. It now takes the newest, or its saved snapshot would have expired.
+
+## Not measured
+
+`ViewServingTest.viewsOutliveTheLossOfAllWorkers` shows that the first refresh after a restart uses the saved state, also after a tiering round. The time to recover under load,
+the size of the objects and the cost of saving them have not been measured.
