@@ -85,6 +85,7 @@ final class ClassRewriter implements ClassFileTransformer {
                     List.of(PRODUCT),
                     "java/util/concurrent/CompletableFuture.delayedExecutor",
                     "createDelayedExecutor"),
+            new CallRule(List.of(PRODUCT), "com/sonmar/rpc/CoarseTimeouts.completeOnTimeout", "completeOnTimeout"),
             new CallRule(List.of(PRODUCT), "java/lang/Runtime.availableProcessors", "getProcessorCount"),
             new CallRule(List.of(PRODUCT), "java/util/concurrent/locks/ReentrantLock.lock", "lock"),
             new CallRule(

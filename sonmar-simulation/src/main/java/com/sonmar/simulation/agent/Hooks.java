@@ -105,6 +105,11 @@ public final class Hooks {
                 getProcess().scheduleTimeout(Duration.ofNanos(unit.toNanos(delay)), () -> executor.execute(task));
     }
 
+    /** Replaces a timer with a real thread by the JDK's, which is simulated. */
+    public static <T> CompletableFuture<T> completeOnTimeout(CompletableFuture<T> future, T value, Duration timeout) {
+        return future.completeOnTimeout(value, timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     public static void rejectPinnedPark() {
         throw new IllegalStateException("a simulated thread parked while pinned, as in a static initializer");
     }
