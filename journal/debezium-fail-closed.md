@@ -53,8 +53,8 @@ It has no event. After a reset of the connector's offsets, or a crash during ano
 
 Every row from before the gap is stale, and those rows have the lowest `_offset`s of their buckets. So `LostDeleteMonitor` looks up one key for each bucket. An absent key proves a loss once the slot has confirmed
 an LSN from after the lookup, the topic's ends from after that are consumed, and the same version of the row is still there. The slot must be active: a new slot is at the current LSN while its snapshot is still to come.
-Finding the keys scans the copy. That happens at a task's start, at a new run of the connector, at a new file of the source table, and when a known key is absent, and takes at most a twentieth of the time.
-The new file was missing at first: a tester, which is a model, truncated all partitions and loaded the oldest keys again, and the known keys were all present.
+Finding the keys scans the copy. That happens at a task's start, at a new run of the connector, and when a known key is absent, and takes at most a twentieth of the time.
+It cannot stand in for the check of a `TRUNCATE`: a tester, which is a model, truncated all partitions and loaded the oldest keys again, and the known keys were all present. The check of rewritten relations finds that.
 
 | Option | Why not |
 | --- | --- |

@@ -8,7 +8,6 @@ import com.sonmar.kafka.client.SourceStoppedException;
 import com.sonmar.kafka.debezium.apply.GenerationScanner;
 import com.sonmar.kafka.debezium.apply.GenerationScanner.StoredRow;
 import com.sonmar.kafka.debezium.check.SourceKeyProbe;
-import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.metadata.Catalog;
 import java.sql.SQLException;
@@ -53,13 +52,10 @@ final class LostDeleteMonitor {
     private @Nullable Map<Integer, Long> scannedOffsets;
     private @Nullable Observation observation;
 
-    private @Nullable Epoch epoch;
+    private int runHash;
 
-    /** Whether {@link #oldestRows} were shown, within {@link #epoch}, to be neither stale nor about to change. */
+    /** Whether {@link #oldestRows} were shown, within the connector's run {@link #runHash}, to be neither stale nor about to change. */
     private boolean isVerified;
-
-    /** Deletes are lost only when the connector restarts, or the source table or a partition of it gets a new file. */
-    private record Epoch(int runHash, Map<Long, Long> fileNodesByRelation) {}
 
     /** @param endOffsets the topic's ends after the connector had confirmed {@code lsn}; null until then */
     private record Observation(
@@ -137,11 +133,8 @@ final class LostDeleteMonitor {
             TaskProgress progress,
             Supplier<Map<Integer, Long>> readEndOffsets)
             throws SQLException {
-        Epoch currentEpoch = new Epoch(
-                progress.snapshots().runHash(),
-                progress.sourceTable() instanceof TableIdentity identity ? identity.fileNodesByRelation() : Map.of());
-        if (!currentEpoch.equals(epoch)) {
-            epoch = currentEpoch;
+        if (progress.snapshots().runHash() != runHash) {
+            runHash = progress.snapshots().runHash();
             isVerified = false;
             // An absent key stays a proof, but a present one may have been loaded again since.
             if (observation != null && observation.absentRows().isEmpty()) {

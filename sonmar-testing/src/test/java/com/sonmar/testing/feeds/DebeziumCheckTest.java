@@ -140,23 +140,6 @@ class DebeziumCheckTest extends KafkaFixture {
                 .contains("without an event");
     }
 
-    /** As after a TRUNCATE of all partitions, which has no event. The oldest key, which the source has verified, is loaded again. */
-    @Test
-    void aReloadOfFewerRowsWithoutATruncateEventIsDetected() throws Exception {
-        broker.createTopic("reloaded", 1);
-        executeUpstream("CREATE TABLE reloaded (id bigint PRIMARY KEY); INSERT INTO reloaded VALUES (1), (2)");
-        cluster.execute("CREATE TABLE reloaded (id bigint PRIMARY KEY) WITH (buckets = 1)");
-        String insert = "{\"op\": \"c\", \"after\": {\"id\": %d}, \"source\": {\"lsn\": %d}}";
-        broker.sendValues("reloaded", 0, insert.formatted(1, 10), insert.formatted(2, 11));
-        createSource("reloaded", ", format = 'debezium', " + formatCheckOptions("reloaded"));
-        confirmLsnsUntil(() -> assertThat(readStatus("reloaded")).isEqualTo("t streaming"), Duration.ofSeconds(80));
-
-        executeUpstream("TRUNCATE reloaded; INSERT INTO reloaded VALUES (1)");
-        broker.sendValues("reloaded", 0, insert.formatted(1, 20));
-
-        confirmLsnsUntil(() -> assertThat(readStatus("reloaded")).isEqualTo("t needs reload"), Duration.ZERO);
-    }
-
     @Test
     void aSourceWhoseDeleteIsDelayedContinues() throws Exception {
         createSourceWithDeletedRow("delayed");
