@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
@@ -129,7 +130,7 @@ final class ChangeLog {
                 ? 0
                 : sets.getLast().getWeight();
         return Duration.ofNanos(Math.clamp(
-                elapsedNanos / Math.max(1, weight) * MAX_UNREAD_ROW_COUNT,
+                LongMath.saturatedMultiply(elapsedNanos / Math.max(1, weight), MAX_UNREAD_ROW_COUNT),
                 MIN_FOLLOW_INTERVAL.toNanos(),
                 MAX_FOLLOW_INTERVAL.toNanos()));
     }

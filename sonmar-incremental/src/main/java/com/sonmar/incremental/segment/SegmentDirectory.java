@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -53,6 +55,7 @@ public final class SegmentDirectory {
     private final long minStoreBytes;
     private final long startNanos = System.nanoTime();
     private final ConcurrentMap<String, StoreFiles> filesByName = new ConcurrentHashMap<>();
+    private final Set<String> savedNames = new HashSet<>();
     private long savedBytes;
 
     /** A store below {@code minStoreBytes} is not saved. */
@@ -106,9 +109,11 @@ public final class SegmentDirectory {
                 deleteFiles(name);
             }
         });
-        if (System.nanoTime() - startNanos > STARTUP_PERIOD.toNanos()) {
-            listNames().stream().filter(name -> !storesByName.containsKey(name)).forEach(this::deleteFiles);
-        }
+        boolean isStarting = System.nanoTime() - startNanos < STARTUP_PERIOD.toNanos();
+        savedNames.addAll(storesByName.keySet());
+        listNames().stream()
+                .filter(name -> !storesByName.containsKey(name) && (savedNames.remove(name) || !isStarting))
+                .forEach(this::deleteFiles);
     }
 
     /** Adds the saved partitions that are still valid to the new {@code store}, with the changes since their positions. */

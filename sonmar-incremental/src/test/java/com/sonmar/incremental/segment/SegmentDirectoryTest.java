@@ -96,6 +96,24 @@ class SegmentDirectoryTest extends StoreFixture {
     }
 
     @Test
+    void deletesTheFilesOfAClosedStoreButNotThoseThatANewProcessHasYetToOpen() throws IOException {
+        tables.createContext(root, "log").directory().saveStores(List.of(), Duration.ZERO, Long.MAX_VALUE);
+        assertThat(listFiles()).isNotEmpty();
+
+        store.getSource().getContext().directory().saveStores(List.of(), Duration.ZERO, Long.MAX_VALUE);
+        assertThat(listFiles()).isEmpty();
+    }
+
+    @Test
+    void savesOnlyThePartitionsThatFitTheLimit() {
+        long limitBytes = Segment.countBytes(listSegments()) - 1;
+        store.getSource().getContext().directory().saveStores(List.of(store), Duration.ZERO, limitBytes);
+
+        assertThat(restoreStore("log")).isStrictlyBetween(0L, (long) SAVED_ROW_COUNT);
+        checkQuery(SQL, tables.getPositions());
+    }
+
+    @Test
     void ignoresTheFilesOfAnotherLog() {
         assertThat(restoreStore("restored log")).isZero();
         assertThat(tables.createContext(root, "restored log").directory().listSavedRows())
