@@ -6,6 +6,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,6 +14,7 @@ import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +28,9 @@ import org.junit.jupiter.api.Test;
 class MixedHeapTest {
     private static final int CLIENT_COUNT = 4;
     private static final int LIST_ROW_COUNT = 30_000;
-    private static final int WIDE_ROW_COUNT = 3000;
+    private static final int WIDE_ROW_COUNT = 1000;
+    private static final int BLOB_COUNT = 200;
+    private static final int BLOB_BYTES = 500_000;
     private static final String LARGE_VALUE = "x".repeat(3_000_000);
     private static final String OUT_OF_MEMORY = "53200";
 
@@ -37,6 +41,10 @@ class MixedHeapTest {
 
     /** @param parameter null for a statement without one */
     private record Request(String sql, @Nullable String parameter, long expectedResult) {}
+
+    private interface Attempt {
+        long runOn(Connection connection) throws SQLException;
+    }
 
     @AfterEach
     void stopCluster() {
@@ -49,6 +57,7 @@ class MixedHeapTest {
                 "CREATE TABLE lists (id int, a int, b int, c int, d int)",
                 "CREATE TABLE documents (id int, body text) WITH (buckets = 4)",
                 "CREATE TABLE ticks (id int)",
+                "CREATE TABLE blobs (content bytea) WITH (buckets = 4)",
                 "CREATE TABLE members AS SELECT id FROM generate_series(1, 600000) id");
         try (SqlClient idleClient = new SqlClient(cluster.openConnection());
                 SqlClient smallClient = new SqlClient(cluster.openConnection());
@@ -58,10 +67,18 @@ class MixedHeapTest {
             for (Request request : createRequests()) {
                 for (int index = 0; index < CLIENT_COUNT; index++) {
                     clients.add(executor.submit(() -> {
-                        assertThat(executeUntilAdmitted(request)).isEqualTo(request.expectedResult());
+                        assertThat(retryUntilAdmitted(connection -> executeRequest(connection, request)))
+                                .isEqualTo(request.expectedResult());
                         return null;
                     }));
                 }
+            }
+
+            for (int index = 0; index < CLIENT_COUNT; index++) {
+                clients.add(executor.submit(() -> {
+                    assertThat(retryUntilAdmitted(MixedHeapTest::insertBlobs)).isEqualTo(BLOB_COUNT);
+                    return null;
+                }));
             }
 
             for (int tickCount = 1; !clients.stream().allMatch(Future::isDone); tickCount++) {
@@ -121,20 +138,43 @@ class MixedHeapTest {
     }
 
     /** Returns the query's value or the write's row count. */
-    private long executeUntilAdmitted(Request request) throws SQLException {
+    private static long executeRequest(Connection connection, Request request) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(request.sql())) {
+            if (request.parameter() != null) {
+                statement.setObject(1, request.parameter(), Types.OTHER);
+            }
+            if (!statement.execute()) {
+                return statement.getUpdateCount();
+            }
+            try (ResultSet rows = statement.getResultSet()) {
+                assertThat(rows.next()).isTrue();
+                return rows.getLong(1);
+            }
+        }
+    }
+
+    /** Holds a third of the gateway's heap in one transaction, which it does not commit. Returns its row count. */
+    private static long insertBlobs(Connection connection) throws SQLException {
+        connection.setAutoCommit(false);
+        Random random = new Random(1);
+        byte[] content = new byte[BLOB_BYTES];
+        long rowCount = 0;
+        try (PreparedStatement statement = connection.prepareStatement("INSERT INTO blobs VALUES (?)")) {
+            for (int index = 0; index < BLOB_COUNT; index++) {
+                random.nextBytes(content);
+                statement.setBytes(1, content);
+                rowCount += statement.executeUpdate();
+            }
+        }
+        Futures.sleep(Duration.ofSeconds(2));
+        connection.rollback();
+        return rowCount;
+    }
+
+    private long retryUntilAdmitted(Attempt attempt) throws SQLException {
         while (true) {
-            try (SqlClient client = new SqlClient(cluster.openConnection());
-                    PreparedStatement statement = client.connection().prepareStatement(request.sql())) {
-                if (request.parameter() != null) {
-                    statement.setObject(1, request.parameter(), Types.OTHER);
-                }
-                if (!statement.execute()) {
-                    return statement.getUpdateCount();
-                }
-                try (ResultSet rows = statement.getResultSet()) {
-                    assertThat(rows.next()).isTrue();
-                    return rows.getLong(1);
-                }
+            try (Connection connection = cluster.openConnection()) {
+                return attempt.runOn(connection);
             } catch (SQLException e) {
                 if (!OUT_OF_MEMORY.equals(e.getSQLState())
                         || !String.valueOf(e.getMessage()).contains("retry later")) {
