@@ -4,7 +4,7 @@
 
 Sixty sites read the heap's size, and seven classes accounted for memory, each against its own fraction. A gateway's fractions summed to 190% before
 writes. That a mixed load within every limit could end a node was known from reading only. `MixedHeapTest` now runs it: a gateway of 320 MiB whose
-prepared statements and cursors are full gets four each of eight kinds of large request at once, beside small reads and writes that must not fail.
+prepared statements and cursors are full gets four each of nine kinds of large request at once, beside small reads and writes that must not fail.
 
 ## Options
 
@@ -19,7 +19,7 @@ their statements wait for them.
 | Measure the heap after each full collection | Not built: plans are held by soft references, which count as live, and a node that waits no longer collects. |
 | Under pressure, an account admits one request beyond its minimum | Chosen. One request could already take three quarters of an account, so any request could already wait for any holder of its account. Pressure adds no new kind of wait. |
 
-One request of each account can still exceed the heap, so at 90% requests wait for any account, with their timeouts, and running ones are refused.
+One request of each account can still exceed the heap, so at 85% requests wait for any account, with their timeouts, and running ones are refused.
 A write or query that grows fails at once there, because those that would release memory may be queued behind it.
 
 The root is a constant of the process, not a parameter of every constructor: nodes in one test JVM share a heap, and the parser, vectors and functions
@@ -36,9 +36,11 @@ The tree alone did not pass. Three things were in no account:
 | The 600 computed arguments of one `ARRAY[...]`, each below the growth limit | 66 MB of `long[]` and `int[]` alone | A call's arguments are bounded together, and the batch is split |
 | Each encoder of a write holds about three copies of a chunk of 7 MiB | About 100 MB, inferred from a class histogram | One encoder for each 256 MiB of heap |
 
-With all three, the most that a full collection left was 223 MiB (one run).
+With all three, the most that a full collection left was 223 MiB (one run). But the test then also passed with the tree's thresholds disabled, since most
+estimates are generous. So it gained transactions that each hold a third of the heap, whose size is exact. For those the thresholds now leave out the 32 MiB of an idle node.
+They also showed a fault of the tree: above 70% it refused every new prepared statement, and a driver prepares its `COMMIT`. Small ones are now exempt.
 
 ## What remains
 
 A write that waits for memory holds the batch that it was about to add, uncounted. The fixed buffers of `HeapLimit` are outside the tree, and
-have only the 10% above it and the slack of the estimates. The test loads a gateway; a worker's accounts are covered by the tests of one kind each.
+have only the 15% above it and the slack of the estimates. The test loads a gateway; a worker's accounts are covered by the tests of one kind each.

@@ -152,6 +152,8 @@ final class JvmOptions {
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=20",
+                                // Little survives, so further threads would only wait for each other.
+                                "-XX:ParallelGCThreads=4",
                                 // Cached entries outlive many collections, each of which would copy them.
                                 "-XX:MaxTenuringThreshold=1"));
 

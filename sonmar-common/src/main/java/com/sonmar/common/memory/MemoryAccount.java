@@ -18,9 +18,9 @@ public final class MemoryAccount {
     private static final int MIN_RESERVATION_BYTES = 1024;
 
     /** Only its account's limit refuses a request of this size, such as the statement that a driver prepares for COMMIT. */
-private static final int MAX_SMALL_BYTES = 64 << 10;
+    private static final int MAX_SMALL_BYTES = 64 << 10;
 
-/** Of the limit. Other accounts cannot take this part. */
+    /** Of the limit. Other accounts cannot take this part. */
     private static final double MINIMUM_FRACTION = 0.125;
 
     /** Of the limit; see {@link MemoryTree#runBlockedWrite}. A larger read takes the reserve alone. */
@@ -141,7 +141,7 @@ private static final int MAX_SMALL_BYTES = 64 << 10;
             Request request = new Request(byteCount);
             long totalBytes = usedBytes.get() + request.countedBytes;
             boolean isGuaranteed = byteCount <= MAX_SMALL_BYTES || totalBytes <= minimumBytes;
-if (totalBytes > limitBytes || (!isGuaranteed && !tree.canRetain(request.countedBytes))) {
+            if (totalBytes > limitBytes || (!isGuaranteed && !tree.canRetain(request.countedBytes))) {
                 return null;
             }
             request.grantBytes();

@@ -86,17 +86,17 @@ class MemoryTreeTest {
     }
 
     @Test
-void otherAccountsCannotRefuseASmallPreparedStatement() {
-MemoryAccount statements = tree.getAccount(MemoryUse.NAMED_STATEMENTS);
-assertThat(statements.tryReserveBytes(5 * PERCENT_BYTES)).isNotNull();
-writes.addBytes(90 * PERCENT_BYTES);
+    void otherAccountsCannotRefuseASmallPreparedStatement() {
+        MemoryAccount statements = tree.getAccount(MemoryUse.NAMED_STATEMENTS);
+        assertThat(statements.tryReserveBytes(5 * PERCENT_BYTES)).isNotNull();
+        writes.addBytes(90 * PERCENT_BYTES);
 
-assertThat(statements.tryReserveBytes(PERCENT_BYTES)).isNull();
-assertThat(statements.tryReserveBytes(4096)).isNotNull();
-}
+        assertThat(statements.tryReserveBytes(PERCENT_BYTES)).isNull();
+        assertThat(statements.tryReserveBytes(4096)).isNotNull();
+    }
 
-@Test
-void interruptedRequestLetsLaterOnesProceed() {
+    @Test
+    void interruptedRequestLetsLaterOnesProceed() {
         MemoryReservation first = account.reserveBytes(7 * tenthBytes);
         FutureTask<MemoryReservation> interrupted = startRequest(7 * tenthBytes);
         FutureTask<MemoryReservation> later = startRequest(5 * tenthBytes);

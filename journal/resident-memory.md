@@ -1,0 +1,60 @@
+# Resident memory, and what analysts and compilers cost a JVM
+
+## Problem
+
+At 1M changes a second the cluster held 83 GB against a target of 32. Each worker had 32 GB for 11 GB of segments.
+
+All figures here are single runs on 32 shared cores of a virtual AMD EPYC, at load averages of 30 to 220. Sizes and compile times mean something;
+latencies do not. Unless stated, the command is `bench dashboards --fill import --scale 0.02 --change-rate 150000 --query-rate 600 --heap 24GiB`.
+
+## Where it goes
+
+| A worker with a heap of 5,700 MiB | MiB |
+| --- | --- |
+| Resident | 7,506 |
+| Heap pages | 4,890, for 1,400 to 1,800 after a collection |
+| Of those, the archive's caches, and views | 657, and 186 |
+| Other anonymous memory | 2,066, of which tails and segments are 1,884 |
+| Mapped files | 387 |
+
+We suspected the allocator and dead segments, but those are under a tenth. The heap is the excess. G1 sizes its young generation up to 60% of
+the heap, and starts marking only when the old one is nearly full, so every page of the maximum heap is touched sooner or later. At full load that maximum is 16 GB
+for a worker, and 4 GB for a log node whose live data here is 250 MiB.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller maximum heap | Not built: it is also every request's limit. |
+| Let G1 shrink the heap | Not built: [touching a page again](worker-latency.md) costs up to 5 s a GiB on this virtual machine. |
+| A fixed, low marking threshold | Not built: a node with more live data than that would mark without pause. |
+| ZGC with `SoftMaxHeapSize` | Not run. It would also remove the pauses, but its heap is shared memory, which has no huge pages on this machine. It is still the next candidate. |
+| Limit the young generation, and mark when the old one has grown by half | Chosen. Resident memory is then the peak of each generation, whatever the maximum. |
+
+| Resident MiB | Before | Only the young generation limited | Chosen |
+| --- | --- | --- | --- |
+| Log node | 1,786 | 1,068 | 1,119 |
+| Gateway | 2,196 | 1,719 | 2,295 |
+| Tiering | 2,845 | 3,053 | 2,839 |
+| Worker | 7,439 | Not limited | 7,506 |
+
+Only the log nodes gain at this size, where the other heaps are hardly larger than their need, and the last run had a longer backlog in its cold start.
+The gain of the workers at a maximum of 16 GB, about 10 GB each by the rule above, was not measured.
+
+## Analysts
+
+Four analysts made each worker allocate 3.6 GB/s, and pause for 2% of the time, 7 ms at the median. In an allocation profile of a later run, at least 55% of the bytes were theirs.
+The largest sites were the growth of group tables (about 25% of all bytes) and a join's output columns (7%). Neither is changed.
+
+With a load average above 100, a third of the pause time was the wait for a safepoint, up to 260 ms: a scan thread of low priority that has no core stops all others.
+At a load average near 30 it was at most 4 ms.
+
+## Compilation
+
+| Core-seconds of compilation in the first 80 s of load | Default | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=800` |
+| --- | --- | --- |
+| Worker | 20 to 25 | 14 |
+| Gateway | 25 to 26 | 16 |
+| Log node | 10 | 7 |
+| Tiering | 10 to 11 | 7 |
+
+The default has two runs. With the options, the allocation profile showed no boxed vectors, and no role but the metadata nodes and the object store, which
+did not have them, took more CPU time for an event. They are not adopted: the machine was too busy to show a loss of 10% in steady state, which would cost more than the start gains.
