@@ -129,6 +129,7 @@ final class ClassRewriter implements ClassFileTransformer {
                     "buildWithDefaults",
                     1,
                     "createHttpClient"),
+            new MethodRule("com/github/benmanes/caffeine/cache/Caffeine", "weakValues", 0, "keepStrongValues"),
             new MethodRule(SIGNING_KEY_CACHE, "get", 1, "bypassCache"),
             new MethodRule(SIGNING_KEY_CACHE, "add", 2, "bypassCache"),
             new MethodRule("java/net/InetAddress", "getAllByName0", 2, "rejectHostLookup"));

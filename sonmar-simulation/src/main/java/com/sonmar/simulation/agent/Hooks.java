@@ -110,6 +110,11 @@ public final class Hooks {
         return future.completeOnTimeout(value, timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    /** A weak value disappears when the garbage collector runs, which no seed determines. */
+    public static Object keepStrongValues(Object cacheBuilder) {
+        return cacheBuilder;
+    }
+
     public static void rejectPinnedPark() {
         throw new IllegalStateException("a simulated thread parked while pinned, as in a static initializer");
     }
