@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-union</artifactId>
+      <artifactId>sonmar-incremental</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -145,7 +145,16 @@ public final class ArchiveCommitter {
     private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
         findEntryConflict(base, head, change).ifPresent(conflict -> checkNoConflict(head, false, conflict));
         boolean isKeyed = head.definition().isKeyed();
+        checkNoConflict(
+                head,
+                change.summaries() == null
+                        || archive.loadSnapshot(head)
+                                .findSummaryLocation()
+                                .equals(archive.loadSnapshot(base).findSummaryLocation()),
+                "the summaries have changed");
         switch (change) {
+            case SnapshotChange.Summaries _ ->
+                checkNoConflict(head, Objects.equals(base.archive(), head.archive()), "the summarized snapshot is old");
             case SnapshotChange.Tiering tiering -> {
                 checkNoConflict(
                         head,

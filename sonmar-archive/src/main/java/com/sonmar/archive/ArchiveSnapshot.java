@@ -39,6 +39,7 @@ public final class ArchiveSnapshot {
     static final String OFFSETS_PROPERTY = "sonmar.offsets";
     static final String COVERED_TIME_PROPERTY = "sonmar.covered-time";
     static final String LEDGER_PROPERTY = "sonmar.import-ledger";
+    static final String SUMMARIES_PROPERTY = "sonmar.summaries";
     private static final int ESTIMATED_MANIFEST_BYTES = 600;
     private static final int ESTIMATED_METADATA_BYTES = 16 << 10;
     private static final int MAX_PRELOADED_GROUP_COUNT = 64;
@@ -176,6 +177,11 @@ public final class ArchiveSnapshot {
     Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));
+    }
+
+    Optional<String> findSummaryLocation() {
+        return Optional.ofNullable(metadata)
+                .map(value -> value.currentSnapshot().summary().get(SUMMARIES_PROPERTY));
     }
 
     /** Returns a time before which every acknowledged write is archived; nothing until tiering has first caught up. */

@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import com.sonmar.archive.summary.SummaryIndex;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,11 @@ public sealed interface SnapshotChange {
         return Map.of();
     }
 
+    /** Returns the table's summaries after this change, if it includes their cells. */
+    default @Nullable SummaryIndex summaries() {
+        return null;
+    }
+
     /** Returns whether the table's rows change other than through the log, which needs a barrier. */
     default boolean isContentChange() {
         return this instanceof Import || this instanceof Retention;
@@ -35,18 +41,31 @@ public sealed interface SnapshotChange {
             LogCoverage end,
             List<WrittenFile> addedFiles,
             Map<ArchiveFile, RoaringBitmap> deletedRows,
-            @Nullable Instant coveredTime)
+            @Nullable Instant coveredTime,
+            @Nullable SummaryIndex summaries)
             implements SnapshotChange {
         public Tiering(
                 LogCoverage start,
                 LogCoverage end,
                 List<WrittenFile> addedFiles,
                 Map<ArchiveFile, RoaringBitmap> deletedRows) {
-            this(start, end, addedFiles, deletedRows, null);
+            this(start, end, addedFiles, deletedRows, null, null);
         }
 
         public Tiering withCoveredTime(Instant time) {
-            return new Tiering(start, end, addedFiles, deletedRows, time);
+            return new Tiering(start, end, addedFiles, deletedRows, time, summaries);
+        }
+
+        public Tiering withSummaries(SummaryIndex index) {
+            return new Tiering(start, end, addedFiles, deletedRows, coveredTime, index);
+        }
+    }
+
+    /** Replaces the summaries, and changes no row. */
+    record Summaries(SummaryIndex summaries) implements SnapshotChange {
+        @Override
+        public List<WrittenFile> addedFiles() {
+            return List.of();
         }
     }
 

@@ -7,6 +7,7 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +26,7 @@ public final class SnapshotObjects {
     private static final long MAX_COMPARED_FILE_COUNT = HeapLimit.COMPARED_FILES.getBytes() / 400;
 
     private final ArchiveSnapshot snapshot;
-    private final List<String> rootLocations = new ArrayList<>();
+    private final Set<String> rootLocations = new LinkedHashSet<>();
 
     public SnapshotObjects(Archive archive, TableEntry entry) {
         snapshot = archive.loadSnapshot(entry);
@@ -36,6 +37,8 @@ public final class SnapshotObjects {
             rootLocations.add(
                     snapshot.getManifests().metadata().currentSnapshot().manifestListLocation());
             snapshot.findLedgerLocation().ifPresent(rootLocations::add);
+            snapshot.findSummaryLocation().ifPresent(rootLocations::add);
+            archive.loadSummaries(entry).listFiles().forEach(file -> rootLocations.add(file.path()));
         }
     }
 

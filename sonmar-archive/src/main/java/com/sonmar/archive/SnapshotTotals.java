@@ -75,7 +75,7 @@ public record SnapshotTotals(Instant commitTime, String operation, long rowCount
     }
 
     private static String getOperation(SnapshotChange change) {
-        if (change instanceof SnapshotChange.Compaction) {
+        if (change instanceof SnapshotChange.Compaction || change instanceof SnapshotChange.Summaries) {
             return DataOperations.REPLACE;
         }
         if (change.removedFiles().isEmpty() && change.deletedRows().isEmpty()) {

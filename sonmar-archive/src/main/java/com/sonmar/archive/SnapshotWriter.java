@@ -2,6 +2,7 @@ package com.sonmar.archive;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
@@ -70,6 +71,7 @@ final class SnapshotWriter {
                 .put(ManifestList.VERSION_PROPERTY, ManifestList.VERSION)
                 .put(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
         writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        writeSummaries(change).ifPresent(location -> summary.put(ArchiveSnapshot.SUMMARIES_PROPERTY, location));
         summary.put(
                 ContentVersion.CHANGES_PROPERTY,
                 parentSnapshot.getContentVersion().formatChangesAfter(parent.definition(), change));
@@ -124,6 +126,20 @@ final class SnapshotWriter {
                 location,
                 change instanceof SnapshotChange.Tiering tiering ? tiering.end() : archive.loadCoverage(parent));
         return location;
+    }
+
+    private Optional<String> writeSummaries(SnapshotChange change) {
+        SummaryIndex previous = archive.loadSummaries(parent);
+        SummaryIndex index = previous.applyChange(change);
+        if (index.summaries().isEmpty()) {
+            return Optional.empty();
+        }
+        if (index.equals(previous)) {
+            return parentSnapshot.findSummaryLocation();
+        }
+        String location = locations.createLocation(".summaries.json");
+        JsonFiles.write(archive.getStore(), location, index);
+        return Optional.of(location);
     }
 
     private Optional<String> writeLedger(SnapshotChange change) {

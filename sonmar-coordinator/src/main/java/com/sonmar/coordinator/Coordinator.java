@@ -3,6 +3,7 @@ package com.sonmar.coordinator;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -48,6 +49,7 @@ public final class Coordinator implements AutoCloseable {
     private final WorkerClient workers;
     private final TableFunctionResolver tableFunctions;
     private final ViewRouter views;
+    private final SummaryAdvisor summaryAdvisor;
     private final QueryStatistics statistics = new QueryStatistics();
     private final MemoryPool memory;
     private final UserLimits userLimits;
@@ -83,6 +85,7 @@ public final class Coordinator implements AutoCloseable {
         this.memory = memory;
         userLimits = new UserLimits(settings);
         views = new ViewRouter(new CacheClient(workers));
+        summaryAdvisor = new SummaryAdvisor(archive, new MaintenanceClient(rpc, metadata), settings);
         subscription = catalogStore.addListener(_ -> catalogChanges.release());
     }
 
@@ -141,8 +144,10 @@ public final class Coordinator implements AutoCloseable {
         usage.resetScannedBytes();
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget)) {
+            SummaryScanner summaries =
+                    new SummaryScanner(archive, cut, workers, exchange, budget, usage, summaryAdvisor);
             FragmentRunner runner = new CutFragmentRunner(
-                    cut, options, archive, workers, views, budget, exchange, usage, call, tailRowCounts);
+                    cut, options, archive, workers, views, summaries, budget, exchange, usage, call, tailRowCounts);
             JoinSideCache.Scope joinSideScope = options.cacheEnabled()
                     ? joinSides.createScope(cut::findTableVersion, options.timeZone())
                     : JoinSideCache.DISABLED;
@@ -156,6 +161,7 @@ public final class Coordinator implements AutoCloseable {
     public void close() {
         subscription.close();
         adoptionThread.interrupt();
+        summaryAdvisor.close();
         cuts.close();
     }
 
@@ -203,6 +209,7 @@ public final class Coordinator implements AutoCloseable {
     private void loadSnapshot(TableEntry table) {
         try {
             archive.loadCoverage(table);
+            archive.loadSummaries(table);
             archive.loadSnapshot(table).loadNewManifests();
         } catch (SonmarException e) {
             if (!ObjectStore.isDamage(e)) {

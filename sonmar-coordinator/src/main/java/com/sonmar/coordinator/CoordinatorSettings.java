@@ -31,8 +31,20 @@ public final class CoordinatorSettings {
             "5m",
             "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
 
-    public static final List<Setting<?>> ALL =
-            List.of(USER_MAX_SCAN_SIZE, USER_MAX_LARGE_QUERIES, MAX_BATCH_DELAY, LARGE_QUERY_SIZE, USER_QUEUE_TIMEOUT);
+    public static final Setting<Integer> SUMMARY_MIN_ROWS = Setting.ofInteger(
+            "summary.min-rows",
+            1_000_000_000,
+            0,
+            Integer.MAX_VALUE,
+            "An aggregation that recurs over this many archived rows, older than 11 minutes, gets a summary; 0 creates none.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            USER_MAX_SCAN_SIZE,
+            USER_MAX_LARGE_QUERIES,
+            MAX_BATCH_DELAY,
+            LARGE_QUERY_SIZE,
+            USER_QUEUE_TIMEOUT,
+            SUMMARY_MIN_ROWS);
 
     private CoordinatorSettings() {}
 }

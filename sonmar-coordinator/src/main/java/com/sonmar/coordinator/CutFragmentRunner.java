@@ -12,6 +12,7 @@ import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.CacheUse;
 import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -49,6 +50,7 @@ record CutFragmentRunner(
         Archive archive,
         WorkerClient workers,
         ViewRouter views,
+        SummaryScanner summaries,
         MemoryBudget budget,
         QueryExchange exchange,
         UserLimits.Usage usage,
@@ -94,13 +96,15 @@ record CutFragmentRunner(
             case Fragment fragment -> {
                 TableEntry table = getPlannedTable(fragment.table());
                 if (partitioning.maxInlineBytes() == Partitioning.NEVER_INLINE) {
-                    yield shuffleScan(table, fragment, partitioning);
+                    yield shuffleCells(table, fragment, partitioning)
+                            .orElseGet(() -> shuffleScan(table, fragment, partitioning));
                 }
                 CacheResult cached = runOnCache(table, fragment);
                 yield cached.hasOutput()
                         ? new ShuffleResult.Inline(toOutput(cached))
-                        : shuffleScan(table, fragment, partitioning)
-                                .withCacheUse(cached.getOutcome().toCacheUse());
+                        : shuffleCells(table, fragment, partitioning)
+                                .orElseGet(() -> shuffleScan(table, fragment, partitioning)
+                                        .withCacheUse(cached.getOutcome().toCacheUse()));
             }
         };
     }
@@ -173,7 +177,17 @@ record CutFragmentRunner(
                 && topN.count() <= LatestRows.MAX_ROW_COUNT) {
             return views.getLatestRows().findRows(fragment, topN, createLatestRowSource(table, topN));
         }
-        return workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
+        return (mayUseSummary(fragment) ? summaries.runFragment(table, fragment) : Optional.<TracedOutput>empty())
+                .orElseGet(() -> workers.scan(
+                        table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget));
+    }
+
+    private Optional<ShuffleResult> shuffleCells(TableEntry table, Fragment fragment, Partitioning partitioning) {
+        return mayUseSummary(fragment) ? summaries.shuffleFragment(table, fragment, partitioning) : Optional.empty();
+    }
+
+    private boolean mayUseSummary(Fragment fragment) {
+        return options.cacheEnabled() && fragment.output() instanceof FragmentOutput.PartialAggregate;
     }
 
     private LatestRows.Source createLatestRowSource(TableEntry table, FragmentOutput.TopN topN) {
@@ -250,11 +264,16 @@ record CutFragmentRunner(
                 cut.getCatalog().getVersion(),
                 Positions.of(cut.getCut().positions()));
         if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
-            return views.refreshView(
+            CacheResult result = views.refreshView(
                     tableCut,
                     PrecomputedBounds.rewriteJoins(fragment),
                     budget,
-                    (scanned, partitioning) -> shuffleScan(table, scanned, partitioning));
+                    (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
+                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
+            if (result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
+                summaries.advisor().recordQuery(table, fragment);
+            }
+            return result;
         }
         return archive.loadSnapshot(table).getRowCount() > CacheRequest.SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > CacheRequest.SMALL_TABLE_ROW_COUNT

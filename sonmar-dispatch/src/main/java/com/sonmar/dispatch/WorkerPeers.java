@@ -1,15 +1,19 @@
 package com.sonmar.dispatch;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.dispatch.WorkerClient.Attempt;
+import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.SplitScan;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -79,6 +83,21 @@ public final class WorkerPeers implements CachePeers {
                                 requests),
                         (worker, _, _, attempt) -> callWorker(worker, request, attempt, resultMemory))
                 .getFirst();
+    }
+
+    @Override
+    public CacheResult runScan(SplitScan scan, MemoryBudget resultMemory) {
+        try (MemoryBudget budget = memory.createRefreshBudget()) {
+            FragmentRunner.TracedOutput output = workers.scan(
+                    scan.table(), scan.fragment(), scan.splits(), WorkerProtocol.ScanPurpose.CACHE_FILL, budget);
+            List<Batch> batches = new ArrayList<>();
+            MemoryBudget.Reservation reservation = resultMemory.createReservation();
+            output.batches().forEach(batch -> {
+                reservation.grow(batch.getSizeInBytes());
+                batches.add(batch);
+            });
+            return CacheResult.of(CacheOutcome.FROM_SUMMARY, output.readCounts().archiveRowCount(), batches);
+        }
     }
 
     @Override

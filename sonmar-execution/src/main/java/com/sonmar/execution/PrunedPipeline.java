@@ -64,8 +64,8 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
                         topN.count(),
                         topN.orderedByTime(),
                         topN.minTime());
-            case FragmentOutput.SlicedAggregates _ ->
-                throw new IllegalArgumentException("a plan has no sliced aggregates");
+            case FragmentOutput.SlicedAggregates _, FragmentOutput.MergedStates _ ->
+                throw new IllegalArgumentException("a plan has no output " + output);
             case FragmentOutput.PartialAggregate aggregate ->
                 new FragmentOutput.PartialAggregate(
                         Plans.rewriteAll(aggregate.groupKeys(), rewriter),

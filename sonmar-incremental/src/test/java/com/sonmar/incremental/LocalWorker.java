@@ -5,6 +5,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.SplitScan;
 import com.sonmar.metadata.Member;
 import java.util.List;
 
@@ -32,6 +33,12 @@ public final class LocalWorker implements CachePeers, AutoCloseable {
     @Override
     public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory) {
         return cache.handleRequest(request, memory);
+    }
+
+    @Override
+    public CacheResult runScan(SplitScan scan, MemoryBudget memory) {
+        throw new AssertionError("table %s has no summary to scan"
+                .formatted(scan.table().definition().name()));
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.sonmar.tiering;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
@@ -21,6 +22,7 @@ import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.tiering.summary.SummaryMaintainer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -48,13 +51,15 @@ import org.slf4j.LoggerFactory;
  * <p>Tiering rounds and compaction passes take turns on a fair lock, and each has a bounded size. So neither starves
  * the other, and no deletion vector is ever aimed at a file that is being rewritten.
  */
-final class TableTask implements AutoCloseable {
+final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableTask.class);
 
     /** Sharing outlasts a few small rounds, so that each node keeps the key indexes of its shards. */
     private static final int SHARED_ROUND_COUNT = 5;
     /** A job uses what another table's job has read within this part of its interval. */
     private static final int SHARED_READS_PER_INTERVAL = 10;
+
+    private static final Duration SUMMARY_INTERVAL = Duration.ofSeconds(1);
 
     private final TieringContext context;
     private final SharedRound sharedRound;
@@ -67,6 +72,8 @@ final class TableTask implements AutoCloseable {
     private final TableRetention retention;
     private final CompactionSelector incrementalSelector;
     private final ObjectCollector collector;
+    private final SummaryMaintainer summaries;
+    private final AtomicBoolean isMaintainingSummaries = new AtomicBoolean();
     private final ReentrantLock writeLock = new ReentrantLock(true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Counter tieredRows;
@@ -116,6 +123,14 @@ final class TableTask implements AutoCloseable {
         retention = new TableRetention(context, locations);
         incrementalSelector = new CompactionSelector(
                 CompactionPlanner.INCREMENTAL, context.writerPool().getThreadCount());
+        summaries = new SummaryMaintainer(
+                context.archive(),
+                context.reader(),
+                context.writerPool(),
+                committer,
+                this,
+                cells -> context.createWriter(locations, cells, ArchiveFile.ANY_SHARD),
+                context.settings().get(TieringSettings.SUMMARY_MAX_CELL_FRACTION));
         collector = context.createCollector(
                 tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
 
@@ -164,6 +179,14 @@ final class TableTask implements AutoCloseable {
                 "Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), this::collectObjects));
     }
 
+    /** Most tables have no summary, so the job starts with the first sign of one. */
+    private void startSummaryJob() {
+        if (!isMaintainingSummaries.getAndSet(true)) {
+            executor.execute(
+                    new PeriodicJob("Summaries of table " + tableId, SUMMARY_INTERVAL, summaries::maintainSummaries));
+        }
+    }
+
     /** Returns whether the task was started with the options of {@code table}. */
     boolean hasOptionsOf(TableEntry table) {
         return options.equals(table.definition().options());
@@ -194,6 +217,11 @@ final class TableTask implements AutoCloseable {
             switch (request) {
                 case MaintenanceRequest.Tier tier -> tierUpTo(tier.positions());
                 case MaintenanceRequest.Compact _ -> compactFully();
+                case MaintenanceRequest.Summarize summarize -> {
+                    summaries.addDemand(summarize.demand());
+                    startSummaryJob();
+                }
+                case MaintenanceRequest.DropSummary drop -> summaries.dropSummary(drop.definition());
                 case MaintenanceRequest.Expire _ -> {
                     removeExpiredRows();
                     new Expiry(context).expireSharedState();
@@ -330,6 +358,7 @@ final class TableTask implements AutoCloseable {
         if (readHead().tieringPaused()) {
             return RoundResult.PAUSED;
         }
+        change = summaries.summarizeRound(head, change);
         boolean isBehind = !positions.equals(target.cut().positions());
         context.metadata().raiseMinPositions(change.end().positions());
         if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
@@ -361,6 +390,9 @@ final class TableTask implements AutoCloseable {
     }
 
     private boolean runIncrementalPass(TableEntry head) {
+        if (!context.archive().loadSummaries(head).summaries().isEmpty()) {
+            startSummaryJob();
+        }
         boolean hasCompacted = runCompactionPass(head, incrementalSelector);
         if (incrementalSelector.isComplete()) {
             compactSnapshotId = head.getSnapshotId();
@@ -423,7 +455,8 @@ final class TableTask implements AutoCloseable {
         }
     }
 
-    private TableEntry getCachedHead() {
+    @Override
+    public TableEntry getCachedHead() {
         return context.metadata().getCatalogStore().getCached().getTable(tableId);
     }
 
@@ -431,16 +464,19 @@ final class TableTask implements AutoCloseable {
         return context.metadata().getCatalogStore().readLatest().getTable(tableId);
     }
 
-    /** Runs a step on the table's latest entry, under the write lock and a pin. */
-    private <T> T runOnHead(Function<TableEntry, T> step) {
-        return runLocked(() -> {
-            try (Pin pin = LatestPins.pinLatestVersion(context.metadata())) {
-                return step.apply(context.metadata()
-                        .getCatalogStore()
-                        .getVersion(pin.getVersion())
-                        .getTable(tableId));
-            }
-        });
+    @Override
+    public <T> T runOnHead(Function<TableEntry, T> step) {
+        return runLocked(() -> runPinned(step));
+    }
+
+    @Override
+    public <T> T runPinned(Function<TableEntry, T> step) {
+        try (Pin pin = LatestPins.pinLatestVersion(context.metadata())) {
+            return step.apply(context.metadata()
+                    .getCatalogStore()
+                    .getVersion(pin.getVersion())
+                    .getTable(tableId));
+        }
     }
 
     private <T> T runLocked(Supplier<T> action) {

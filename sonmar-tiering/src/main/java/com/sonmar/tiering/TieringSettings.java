@@ -50,6 +50,11 @@ public final class TieringSettings {
             "6h",
             "Time between listings of all of a table's objects, which delete those of failed commits and imports. A table is also swept when its task starts.");
 
+    public static final Setting<Double> SUMMARY_MAX_CELL_FRACTION = Setting.ofFraction(
+            "summary.max-cell-fraction",
+            0.02,
+            "A summary is created only if it has at most this many cells for each row of a sample.");
+
     public static final List<Setting<?>> ALL = List.of(
             INTERVAL,
             IDLE_INTERVAL,
@@ -59,7 +64,8 @@ public final class TieringSettings {
             EXPIRY_INTERVAL,
             OFFLOAD_INTERVAL,
             RETENTION_INTERVAL,
-            SWEEP_INTERVAL);
+            SWEEP_INTERVAL,
+            SUMMARY_MAX_CELL_FRACTION);
 
     private TieringSettings() {}
 }

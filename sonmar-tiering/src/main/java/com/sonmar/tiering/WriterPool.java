@@ -46,7 +46,7 @@ public final class WriterPool implements AutoCloseable {
         return executor.submit(job);
     }
 
-    <R> R runJob(Supplier<R> job) {
+    public <R> R runJob(Supplier<R> job) {
         return runJobs(List.of(job), Supplier::get).getFirst();
     }
 

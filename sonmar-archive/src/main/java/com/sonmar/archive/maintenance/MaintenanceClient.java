@@ -73,6 +73,14 @@ public final class MaintenanceClient {
                 () -> "the backup");
     }
 
+    /** Sends {@code request} once to the table's task, if that is running, and does not wait for the reply. */
+    public void sendHint(MaintenanceRequest request) {
+        metadata.getTaskLeases()
+                .findHolder(TaskNames.getTieringTask(request.tableId()))
+                .ifPresent(holder ->
+                        rpcClient.call(holder.rpcAddress(), MaintenanceRequest.METHOD, request, FAILOVER_TIMEOUT));
+    }
+
     private void runProcedure(MaintenanceRequest request) {
         Supplier<Optional<Member>> findHolder =
                 () -> metadata.getTaskLeases().findHolder(TaskNames.getTieringTask(request.tableId()));

@@ -1,5 +1,7 @@
 package com.sonmar.archive.maintenance;
 
+import com.sonmar.archive.summary.SummaryDefinition;
+import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
 
@@ -20,4 +22,9 @@ public sealed interface MaintenanceRequest {
     record Compact(long tableId) implements MaintenanceRequest {}
 
     record Expire(long tableId) implements MaintenanceRequest {}
+
+    /** Only records the demand. The task meets it in the background, if the summary is small enough. */
+    record Summarize(long tableId, SummaryDemand demand) implements MaintenanceRequest {}
+
+    record DropSummary(long tableId, SummaryDefinition definition) implements MaintenanceRequest {}
 }

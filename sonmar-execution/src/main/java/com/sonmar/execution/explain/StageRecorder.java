@@ -7,6 +7,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.CacheUse;
 import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -93,7 +94,12 @@ public final class StageRecorder implements FragmentRunner {
             WorkerTask fragment = stage.fragment;
             lines.add("Stage " + ++number + ": " + describeFragment(fragment)
                     + (stage.isExchanged ? ", partition by hash" : ""));
-            if (stage.output.cacheUse().isUsed()) {
+            if (stage.output.cacheUse().kind() == CacheUse.Kind.SUMMARY) {
+                lines.add("  Archive: %d rows read, cells included. Tail: %d rows read"
+                        .formatted(
+                                stage.output.readCounts().archiveRowCount(),
+                                stage.output.readCounts().tailRowCount()));
+            } else if (stage.output.cacheUse().isUsed()) {
                 lines.add("  Memory: " + stage.output.readCounts().tailRowCount() + " rows read");
             } else if (fragment instanceof Fragment scan) {
                 lines.add("  " + summarizeScan(scan.table(), scan.bounds()).formatReads(stage.output.readCounts()));

@@ -7,6 +7,7 @@ import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
 import com.sonmar.execution.aggregate.StateSlices;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -47,19 +48,23 @@ final class AggregateCollector implements OutputCollector {
 
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
+    private final @Nullable Projection inputStates;
     private final MemoryBudget budget;
     private final Deque<Sink> sinks = new ConcurrentLinkedDeque<>();
     private final @Nullable Consumer<Batch> earlyOutput;
     private @Nullable SpillingGroupTable sharedTable;
     private volatile boolean hasFlushed;
 
+    /** @param inputStates unless null, turns the input into partial states, which are merged */
     AggregateCollector(
             FragmentOutput.PartialAggregate output,
+            @Nullable Projection inputStates,
             EvaluationContext context,
             MemoryBudget budget,
             @Nullable Consumer<Batch> earlyOutput) {
         this.earlyOutput = earlyOutput;
         this.output = output;
+        this.inputStates = inputStates;
         this.budget = budget;
         aggregator = new PartialAggregator(output.groupKeys(), output.aggregates(), context);
     }
@@ -68,6 +73,9 @@ final class AggregateCollector implements OutputCollector {
     public Consumer<Batch> createSink() {
         Sink sink = new Sink();
         sinks.add(sink);
+        if (inputStates instanceof Projection projection) {
+            return batch -> projection.evaluate(batch, sink::mergeStates);
+        }
         return batch -> Batches.splitWideDictionaries(batch, sink::addRows);
     }
 
@@ -144,6 +152,11 @@ final class AggregateCollector implements OutputCollector {
                 aggregator.addRows(table, slice);
                 updateReservation();
             });
+        }
+
+        void mergeStates(Batch states) {
+            table.mergeStates(states);
+            updateReservation();
         }
 
         void mergeSink(Sink other) {

@@ -6,6 +6,7 @@ public record CacheUse(Kind kind, String explanation) {
     public enum Kind {
         REFRESH,
         NEW_VIEW,
+        SUMMARY,
         SCAN
     }
 

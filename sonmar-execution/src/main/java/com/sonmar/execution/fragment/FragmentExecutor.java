@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.join.BroadcastJoin;
@@ -100,7 +101,10 @@ public final class FragmentExecutor {
             case FragmentOutput.PartitionTopN topN -> new PartitionTopNCollector(topN, context, budget, earlyOutput);
             case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
             case FragmentOutput.PartialAggregate aggregate ->
-                new AggregateCollector(aggregate, context, budget, earlyOutput);
+                new AggregateCollector(aggregate, null, context, budget, earlyOutput);
+            case FragmentOutput.MergedStates merged ->
+                new AggregateCollector(
+                        merged.aggregation(), new Projection(merged.states(), context), context, budget, earlyOutput);
         };
     }
 

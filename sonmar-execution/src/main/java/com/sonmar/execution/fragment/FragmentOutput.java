@@ -31,6 +31,9 @@ public sealed interface FragmentOutput {
             List<AggregateCall> aggregates,
             @Nullable GroupLimit limit) implements FragmentOutput {}
 
+    /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. */
+    record MergedStates(List<Expression> states, PartialAggregate aggregation) implements FragmentOutput {}
+
     /**
      * The query needs only the first {@code count} groups by {@code key}, which indexes the aggregates' results, and the ties
      * of the last one. Whoever aggregates the whole input may omit the others.

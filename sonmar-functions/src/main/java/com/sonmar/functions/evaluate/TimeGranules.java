@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds expressions whose value does not depend on where within a second, or a longer part of a minute, their timestamp columns lie. */
 public final class TimeGranules {
     /** The year 2096. Before it, no numeric or floating-point quotient of a time is rounded up into the next granule. */
-    static final long MAX_TIME = 4_000_000_000L * Dates.MICROS_PER_SECOND;
+    public static final long MAX_TIME = 4_000_000_000L * Dates.MICROS_PER_SECOND;
 
     /** Every granule is a multiple of 2^6 microseconds. */
     private static final int IGNORED_BIT_COUNT = 6;

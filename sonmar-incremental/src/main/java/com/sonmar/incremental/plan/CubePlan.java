@@ -11,11 +11,13 @@ import java.util.NavigableSet;
  * through {@code stages}; {@code outputs} are then partial states of the fragment's own aggregation.
  *
  * @param breakpoints the times at which a comparison in the stages or outputs can change; no slice may span one
+ * @param timeSteps the other expressions of the time, which is their column 0; each is constant within a minute
  * @param dimensionBounds which every needed row of states is within
  */
 public record CubePlan(
         CubeDefinition cube,
         NavigableSet<Long> breakpoints,
+        List<Expression> timeSteps,
         ScanBounds dimensionBounds,
         List<Stage> stages,
         List<Expression> outputs) {}

@@ -15,17 +15,21 @@ import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.TimeGranules;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.ComparisonOperator;
+import com.sonmar.functions.time.Dates;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -52,10 +56,13 @@ public final class CubePlanner {
     private final List<Expression> dimensions = new ArrayList<>();
     private final Map<AggregateCall, List<Expression>> stateColumns = new LinkedHashMap<>();
     private final NavigableSet<Long> breakpoints = new TreeSet<>();
+    private final Set<Expression> timeSteps = new LinkedHashSet<>();
+    private final boolean readsCells;
     private int stateCount;
     private boolean isSupported = true;
 
-    private CubePlanner(FlatFragment flat, List<Integer> liftedColumns) {
+    private CubePlanner(FlatFragment flat, List<Integer> liftedColumns, boolean readsCells) {
+        this.readsCells = readsCells;
         this.flat = flat;
         this.liftedColumns = liftedColumns;
     }
@@ -66,12 +73,17 @@ public final class CubePlanner {
      * @param liftedColumns those whose equalities stay out of the cube's filter
      */
     public static @Nullable CubePlan planCube(FlatFragment flat, List<Integer> liftedColumns) {
-        return new CubePlanner(flat, liftedColumns).createPlan();
+        return new CubePlanner(flat, liftedColumns, false).createPlan();
+    }
+
+    /** Like {@link #planCube}, for a summary's cells: the cube has no filter, and its dimensions and arguments are plain columns. */
+    public static @Nullable CubePlan planCells(FlatFragment flat) {
+        return new CubePlanner(flat, List.of(), true).createPlan();
     }
 
     private @Nullable CubePlan createPlan() {
         Map<Boolean, List<Expression>> conjuncts =
-                flat.conjuncts().stream().collect(Collectors.partitioningBy(this::isPrecomputable));
+                flat.conjuncts().stream().collect(Collectors.partitioningBy(this::isCubeFilter));
         List<Expression> remainingConjuncts = requireNonNull(conjuncts.get(false));
         List<Expression> predicates = Plans.rewriteAll(remainingConjuncts, conjunct -> lowerExpression(conjunct, null));
         List<Expression> conditions = flat.joins().stream()
@@ -85,12 +97,23 @@ public final class CubePlanner {
         return new CubePlan(
                 defineCube(Expressions.and(requireNonNull(conjuncts.get(true)))),
                 breakpoints,
+                List.copyOf(timeSteps),
                 findDimensionBounds(),
                 createStages(predicates, conditions),
                 Plans.rewriteAll(outputs, this::numberColumns));
     }
 
+    private boolean isCubeFilter(Expression predicate) {
+        return !readsCells && isPrecomputable(predicate);
+    }
+
     private boolean isPrecomputable(Expression expression) {
+        if (readsCells) {
+            return expression instanceof Expression.Constant
+                    || (expression instanceof ColumnReference
+                            && flat.readsTable(expression)
+                            && !flat.isTime(expression));
+        }
         return !flat.readsJoin(expression)
                 && !Expressions.anyMatch(
                         expression, node -> flat.findTimeComparison(node) != null || isLiftedEquality(node));
@@ -119,7 +142,7 @@ public final class CubePlanner {
     /** A key is only grouped, so its equal values may merge. */
     private Expression lowerGroupKey(Expression key) {
         boolean isConversion = key instanceof Expression.Cast cast && hasIdenticalEquals(cast.operand());
-        return !isConversion && flat.readsTable(key) && isPrecomputable(key)
+        return !readsCells && !isConversion && flat.readsTable(key) && isPrecomputable(key)
                 ? addDimension(key)
                 : lowerExpression(key, null);
     }
@@ -130,8 +153,10 @@ public final class CubePlanner {
             return expression;
         }
         FlatFragment.TimeComparison comparison = flat.findTimeComparison(expression);
-        if (comparison != null) {
-            addBreakpoints(comparison, enclosingJoin);
+        if (comparison != null || addTimeStep(expression)) {
+            if (comparison != null) {
+                addBreakpoints(comparison, enclosingJoin);
+            }
             return Expressions.rewrite(
                     expression, node -> flat.isTime(node) ? new ColumnReference(TIME_COLUMN, node.type()) : node);
         }
@@ -142,6 +167,17 @@ public final class CubePlanner {
         return Expressions.withChildren(
                 expression,
                 Plans.rewriteAll(Expressions.getChildren(expression), child -> lowerExpression(child, enclosingJoin)));
+    }
+
+    /** Records {@code expression} and returns true if it reads only the time of a cell, and is constant within each minute. */
+    private boolean addTimeStep(Expression expression) {
+        boolean isStep = readsCells
+                && !Expressions.anyMatch(expression, node -> node instanceof ColumnReference && !flat.isTime(node))
+                && TimeGranules.findGranuleMicros(expression, flat.fragment().context()) == Dates.MICROS_PER_MINUTE;
+        if (isStep) {
+            timeSteps.add(Expressions.remapColumns(expression, _ -> 0));
+        }
+        return isStep;
     }
 
     private Expression addDimension(Expression expression) {
@@ -183,9 +219,9 @@ public final class CubePlanner {
     /** Returns the aggregate's state columns. A FILTER or CASE that the cube cannot evaluate chooses among states instead. */
     private List<Expression> lowerAggregate(AggregateCall call) {
         Expression filter = call.filter();
-        if (filter != null && !isPrecomputable(filter)) {
-            Map<Boolean, List<Expression>> conjuncts = Expressions.splitConjuncts(filter).stream()
-                    .collect(Collectors.partitioningBy(this::isPrecomputable));
+        if (filter != null && !isCubeFilter(filter)) {
+            Map<Boolean, List<Expression>> conjuncts =
+                    Expressions.splitConjuncts(filter).stream().collect(Collectors.partitioningBy(this::isCubeFilter));
             List<Expression> precomputable = requireNonNull(conjuncts.get(true));
             AggregateCall unfiltered = new AggregateCall(
                     call.function(),

@@ -9,6 +9,7 @@ import com.sonmar.execution.memory.PoolExhaustedException;
 public enum CacheOutcome {
     REFRESHED(true, "a view was refreshed"),
     FROM_SEGMENTS(true, "a new view was computed from rows in memory"),
+    FROM_SUMMARY(true, "a new view was computed from a summary"),
     FROM_CUBE(true, "a new view was computed from a cube"),
     FROM_DISK(true, "a new view was computed from rows on a worker's disk"),
     SMALL_TABLE(true, "a copy of a small table"),
@@ -56,7 +57,7 @@ public enum CacheOutcome {
         return new CacheUse(
                 switch (this) {
                     case REFRESHED, SMALL_TABLE -> CacheUse.Kind.REFRESH;
-                    case FROM_SEGMENTS, FROM_CUBE, FROM_DISK -> CacheUse.Kind.NEW_VIEW;
+                    case FROM_SEGMENTS, FROM_SUMMARY, FROM_CUBE, FROM_DISK -> CacheUse.Kind.NEW_VIEW;
                     default -> CacheUse.Kind.SCAN;
                 },
                 explanation);

@@ -11,6 +11,9 @@ public interface CachePeers {
 
     CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory);
 
+    /** Runs {@code scan} on the scan pool, ahead of long queries. */
+    CacheResult runScan(SplitScan scan, MemoryBudget memory);
+
     /** Returns a view's owners in the other serving groups. */
     List<Member> listStandbys(int placementKey);
 

@@ -1,29 +1,44 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.LoadPolicy;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.SplitScan;
+import com.sonmar.incremental.summary.SummaryQuery;
+import com.sonmar.incremental.summary.SummaryRead;
+import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Computes a view's first state from the cheapest source: the view of a nearby window, a cube, or the segments alone. */
+/** Computes a view's first state from the cheapest source: the view of a nearby window, a summary, a cube, or the segments alone. */
 record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, TableDemand demand) {
     /** Less history than this costs little to keep as segments, which serve every shape. */
     private static final long MIN_CUBE_ROW_COUNT = HeapLimit.scaleCount(2 << 10, 0, 2_000_000);
+
+    /** With less history, one pass over its rows costs less than reading cells, edges and the log at every refresh. */
+    private static final long MAX_UNSUMMARIZED_MICROS = SummaryTimes.DAY;
 
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
             return startFromNearestView(view, target, policy)
+                    .or(() -> startFromSummary(view, target, memory))
                     .or(() -> startFromCube(view, target, memory))
                     .orElseGet(() -> installState(
                             view,
@@ -64,6 +79,55 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             CacheOutcome.FROM_SEGMENTS))
                     .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
         }
+    }
+
+    /**
+     * The cells are the state at the snapshot's positions, from which an ordinary step continues. If the segments do not reach back
+     * to those, or cannot hold the other rows, the gateway reads the same cells for a seed.
+     */
+    private Optional<CacheResult> startFromSummary(
+            IncrementalView view, IncrementalView.Version target, MemoryBudget memory) {
+        TableEntry table = target.cut().entry();
+        TimeRanges history = target.plan().findHistory().intersect(SummaryTimes.SUPPORTED);
+        SummaryIndex index = history.isEmpty() ? SummaryIndex.EMPTY : archive.loadSummaries(table);
+        if (index.summaries().isEmpty()) {
+            return Optional.empty();
+        }
+        if (!(planSummaryRead(target.plan().createStateFragment(), index, history)
+                        .orElse(null)
+                instanceof SummaryRead read)) {
+            // A plain minimum or maximum cannot start a retractable state, so the gateway merges the cells at each
+            // execution.
+            return history.getLength() > MAX_UNSUMMARIZED_MICROS
+                    ? planSummaryRead(target.plan().getFragment(), index, history)
+                            .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
+                    : Optional.empty();
+        }
+        List<SplitScan> scans = read.listCellScans();
+        List<CacheResult> parts = new ArrayList<>(TaskGroup.mapConcurrently(
+                scans,
+                scans.size(),
+                scan -> CacheResult.catchFailure(() -> stepper.peers().runScan(scan, memory))));
+        if (parts.stream().allMatch(CacheResult::hasOutput)) {
+            ChangeWindow cells = new ChangeWindow(
+                    read.times(), Positions.of(archive.loadCoverage(table).positions()));
+            parts.add(stepper.requestDelta(target, List.of(cells), null, LoadPolicy.WAITING, memory));
+        }
+        CacheResult states = CacheResult.addDeltas(parts);
+        return Optional.of(
+                switch (states.getOutcome()) {
+                    case CHANGES_UNAVAILABLE, FAILED, EVALUATION_ERROR -> CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
+                    default -> installState(view, target, List.of(), states, CacheOutcome.FROM_SUMMARY);
+                });
+    }
+
+    /** Returns nothing unless a summary covers all of {@code history}. */
+    private static Optional<SummaryRead> planSummaryRead(Fragment fragment, SummaryIndex index, TimeRanges history) {
+        return SummaryQuery.analyze(fragment)
+                .filter(query -> query.findMissingTimes(index, Long.MAX_VALUE)
+                        .intersect(history)
+                        .isEmpty())
+                .flatMap(query -> query.planRead(index));
     }
 
     private Optional<CacheResult> startFromCube(

@@ -12,6 +12,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.SplitScan;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
@@ -139,6 +140,11 @@ class ViewMemoryTest implements CachePeers {
     @Override
     public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory) {
         return worker.readCube(request, memory);
+    }
+
+    @Override
+    public CacheResult runScan(SplitScan scan, MemoryBudget memory) {
+        return worker.runScan(scan, memory);
     }
 
     @Override

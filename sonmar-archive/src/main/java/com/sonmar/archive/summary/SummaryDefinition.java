@@ -1,0 +1,81 @@
+package com.sonmar.archive.summary;
+
+import com.google.common.collect.Iterables;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a summary's cells are grouped by, besides their time bucket, and which aggregate states they hold.
+ *
+ * @param dimensions in ascending order of ID
+ * @param measures in ascending order of column ID and function
+ */
+public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) {
+    /** A column of the table. A rename keeps it, and a change of its type does not. */
+    public record Field(int id, String type) {
+        public static Field of(Column column) {
+            return new Field(column.id(), column.type().toString());
+        }
+
+        /** Returns the index of this column in {@code table}, or -1. */
+        public int findIndex(TableDefinition table) {
+            return Iterables.indexOf(table.columns(), column -> equals(of(column)));
+        }
+    }
+
+    /** @param argument null for {@code count(*)} */
+    public record Measure(String function, @Nullable Field argument) {}
+
+    public static SummaryDefinition create(Stream<Field> dimensions, Stream<Measure> measures) {
+        return new SummaryDefinition(
+                dimensions.distinct().sorted(Comparator.comparingInt(Field::id)).toList(),
+                measures.distinct()
+                        .sorted(Comparator.comparingInt(
+                                        (Measure measure) -> measure.argument instanceof Field field ? field.id : 0)
+                                .thenComparing(Measure::function))
+                        .toList());
+    }
+
+    /** Returns whether this definition's cells determine those of {@code other}. */
+    public boolean includes(SummaryDefinition other) {
+        return dimensions.containsAll(other.dimensions) && measures.containsAll(other.measures);
+    }
+
+    public SummaryDefinition unite(SummaryDefinition other) {
+        return create(
+                Stream.concat(dimensions.stream(), other.dimensions.stream()),
+                Stream.concat(measures.stream(), other.measures.stream()));
+    }
+
+    /** Returns whether {@code table} still has each field. */
+    public boolean matchesTable(TableDefinition table) {
+        return listFields().allMatch(field -> field.findIndex(table) >= 0);
+    }
+
+    public Stream<Field> listFields() {
+        return Stream.concat(
+                        dimensions.stream(), measures.stream().flatMap(measure -> Stream.ofNullable(measure.argument)))
+                .distinct();
+    }
+
+    public List<String> formatDimensions(TableDefinition table) {
+        return dimensions.stream().map(field -> getName(field, table)).toList();
+    }
+
+    public List<String> formatMeasures(TableDefinition table) {
+        return measures.stream()
+                .map(measure -> "%s(%s)"
+                        .formatted(
+                                measure.function,
+                                measure.argument instanceof Field field ? getName(field, table) : "*"))
+                .toList();
+    }
+
+    private static String getName(Field field, TableDefinition table) {
+        return table.columns().get(field.findIndex(table)).name();
+    }
+}

@@ -1,0 +1,12 @@
+package com.sonmar.archive.summary;
+
+import com.sonmar.archive.IntegerRange;
+import java.util.List;
+
+/**
+ * A gateway's report of repeated queries that a summary with {@code definition} can answer.
+ *
+ * @param times those that the queries read or will read next; ascending
+ * @param maxBucketMicros longer buckets would leave the queries most of their rows to scan
+ */
+public record SummaryDemand(SummaryDefinition definition, List<IntegerRange> times, long maxBucketMicros) {}

@@ -1,0 +1,85 @@
+package com.sonmar.incremental.summary;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.archive.summary.SummaryDefinition;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.AggregateResolver;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.aggregate.StateRollup;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The columns of a summary's cells: the start of the time bucket, the dimensions, and the state columns of each measure. */
+public record CellLayout(TableDefinition table, SummaryDefinition definition) {
+    /** Returns the cells as an append-only table, as which their files are written and scanned. */
+    public TableDefinition createCellTable() {
+        List<Column> columns = new ArrayList<>();
+        for (DataType type : createGroupTable().getStateTypes()) {
+            columns.add(new Column(columns.size() + 1, "c" + columns.size(), type, !columns.isEmpty()));
+        }
+        return new TableDefinition(table.id(), table.name(), List.copyOf(columns), List.of(), 1, List.of(), 0);
+    }
+
+    /** Returns an empty table whose states are cells. */
+    public GroupTable createGroupTable() {
+        return new GroupTable(ColumnMapping.getTypes(listKeys()), listAggregates());
+    }
+
+    /** Returns the time column and the dimensions, as references to the table's columns. */
+    public List<Expression> listKeys() {
+        return Stream.concat(
+                        Stream.of(requireNonNull(table.timeColumn())),
+                        definition.dimensions().stream().map(field -> field.findIndex(table)))
+                .map(this::referenceColumn)
+                .toList();
+    }
+
+    /** Returns the measures, over the table's columns. */
+    public List<AggregateCall> listAggregates() {
+        return definition.measures().stream().map(this::createCall).toList();
+    }
+
+    int findDimensionColumn(SummaryDefinition.Field field) {
+        return 1 + definition.dimensions().indexOf(field);
+    }
+
+    /** Returns the cell columns with the state of {@code measure}. */
+    List<Expression> listStateColumns(SummaryDefinition.Measure measure) {
+        int firstColumn = 1
+                + definition.dimensions().size()
+                + definition.measures().stream()
+                        .takeWhile(earlier -> !earlier.equals(measure))
+                        .mapToInt(earlier ->
+                                StateRollup.getStateTypes(createCall(earlier)).size())
+                        .sum();
+        List<DataType> types = StateRollup.getStateTypes(createCall(measure));
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(index -> new Expression.ColumnReference(firstColumn + index, types.get(index)))
+                .toList();
+    }
+
+    private AggregateCall createCall(SummaryDefinition.Measure measure) {
+        List<Expression> arguments = measure.argument() instanceof SummaryDefinition.Field field
+                ? List.of(referenceColumn(field.findIndex(table)))
+                : List.of();
+        return new AggregateCall(
+                measure.function(),
+                arguments,
+                false,
+                null,
+                AggregateResolver.resolve(measure.function(), ColumnMapping.getTypes(arguments))
+                        .resultType());
+    }
+
+    private Expression referenceColumn(int column) {
+        return new Expression.ColumnReference(column, table.getColumnType(column));
+    }
+}

@@ -1,0 +1,125 @@
+package com.sonmar.tiering.summary;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.IntegerRange;
+import com.sonmar.archive.RowGroup;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.incremental.summary.CellLayout;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.tiering.WriterPool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Computes the cells of data files, and merges cells. A method throws SQLSTATE 53200 if a table of cells exceeds {@code maxBytes}. */
+record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
+    private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
+
+    /** The rows at {@code times} to aggregate into the buckets of {@code cells}. */
+    record Target(CellTable cells, TimeRanges times) {}
+
+    CellTable createTable(CellLayout layout, long bucketMicros) {
+        return new CellTable(layout, bucketMicros, maxBytes);
+    }
+
+    /** Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. */
+    void addRows(TableDefinition table, List<ArchiveFile> files, List<Target> targets, int threadCount) {
+        TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
+        for (List<ArchiveFile> group : Lists.partition(SummaryTimes.selectFiles(files, times), threadCount)) {
+            pool.runJobs(group, file -> aggregateFile(table, file, targets, times), outputs -> {
+                for (int index = 0; index < targets.size(); index++) {
+                    outputs.get(index).forEach(targets.get(index).cells::addCells);
+                }
+            });
+        }
+    }
+
+    /** Passes the cells of {@code file} that are not at {@code droppedTimes}. */
+    void readCells(CellLayout layout, ArchiveFile file, TimeRanges droppedTimes, Consumer<Batch> consumer) {
+        TableDefinition cellTable = layout.createCellTable();
+        reader.readLiveRowsExcept(
+                cellTable,
+                file,
+                IntStream.range(0, cellTable.columns().size()).boxed().toList(),
+                0,
+                droppedTimes::contains,
+                consumer);
+    }
+
+    private List<List<Batch>> aggregateFile(
+            TableDefinition table, ArchiveFile file, List<Target> targets, TimeRanges times) {
+        checkState(file.deletionVector() == null, "file %s of an append-only table has deleted rows", file.path());
+        List<Integer> columns = Stream.concat(
+                        Stream.of(requireNonNull(table.timeColumn())),
+                        targets.stream()
+                                .flatMap(target ->
+                                        target.cells.getLayout().definition().listFields())
+                                .map(field -> field.findIndex(table)))
+                .distinct()
+                .toList();
+        MemoryBudget budget = new MemoryBudget(maxBytes);
+        List<FragmentExecutor> executors = targets.stream()
+                .map(target -> createExecutor(target, file, columns, budget))
+                .toList();
+        List<Consumer<Batch>> sinks =
+                executors.stream().map(FragmentExecutor::createSink).toList();
+        for (RowGroup rowGroup : reader.listRowGroups(table, file, TimeColumn.toBounds(table, times))) {
+            reader.readRowGroup(table, file, rowGroup, columns)
+                    .forEachRemaining(rows -> sinks.forEach(sink -> sink.accept(rows.batch())));
+        }
+        return executors.stream().map(FragmentExecutor::finish).toList();
+    }
+
+    /** Only a file with a day is known to have no NULL time. */
+    private static FragmentExecutor createExecutor(
+            Target target, ArchiveFile file, List<Integer> columns, MemoryBudget budget) {
+        CellLayout layout = target.cells.getLayout();
+        UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, columns::indexOf);
+        List<Expression> keys = new ArrayList<>(Plans.rewriteAll(layout.listKeys(), remap));
+        Expression time = keys.getFirst();
+        keys.set(
+                0,
+                new Expression.Call(
+                        "date_bin",
+                        List.of(
+                                new Expression.Constant(new Value(
+                                        DataType.INTERVAL, new Interval(0, 0, target.cells.getBucketMicros()))),
+                                time,
+                                new Expression.Constant(new Value(time.type(), 0L))),
+                        time.type()));
+        IntegerRange range = file.sortRange();
+        TimeRanges times = target.times.intersect(TimeRanges.of(range.min(), LongMath.saturatedAdd(range.max(), 1)));
+        return new FragmentExecutor(
+                file.day() != null && times.encloses(range.min(), range.max())
+                        ? List.of()
+                        : List.of(new Stage.Filter(
+                                SummaryTimes.createPredicate(time, times),
+                                IntStream.range(0, columns.size()).boxed().toList())),
+                new FragmentOutput.PartialAggregate(keys, Plans.rewriteCalls(layout.listAggregates(), remap), null),
+                CONTEXT,
+                budget);
+    }
+}
