@@ -53,6 +53,7 @@ Each file here records one design decision: the problem, the options with their 
 - [retractable-aggregates](retractable-aggregates.md): Aggregate states from which expired and replaced rows can be subtracted exactly.
 - [time-bounds](time-bounds.md): How any spelling of a time condition gives the range of rows to read.
 - [varied-panels](varied-panels.md): Incremental joins, distinct counts, percentiles and latest rows.
+- [summary-reads](summary-reads.md): How a query or a new view combines stored cells, raw edges and the log.
 - [history-on-disk](history-on-disk.md): Why a worker keeps the history that many shapes read on its disk.
 - [content-changes](content-changes.md): How views outlast imports and retention.
 - [partial-invalidation](partial-invalidation.md): How views and segments outlast changes of columns, shards and the workload.
