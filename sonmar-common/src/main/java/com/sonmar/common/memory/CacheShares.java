@@ -3,7 +3,8 @@ package com.sonmar.common.memory;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -20,7 +21,10 @@ public final class CacheShares {
 
     private final long stepBytes;
     private final LongSupplier availableBytes;
-    private final List<Share<?>> shares = new CopyOnWriteArrayList<>();
+
+    /** Lock-free, because the simulations of one JVM share it and must not wake each other. */
+    private final Queue<Share<?>> shares = new ConcurrentLinkedQueue<>();
+
     private final Lock resizeLock = new ReentrantLock();
     private volatile long thresholdBytes;
 
@@ -57,6 +61,7 @@ public final class CacheShares {
     CacheShares(long heapBytes, LongSupplier availableBytes) {
         this.availableBytes = availableBytes;
         stepBytes = (long) (STEP_FRACTION * heapBytes);
+        thresholdBytes = stepBytes;
     }
 
     /**
