@@ -39,6 +39,7 @@ The tree alone did not pass. Three things were in no account:
 With all three, the most that a full collection left was 223 MiB (one run). But the test then also passed with the tree's thresholds disabled, since most
 estimates are generous. So it gained transactions that each hold a third of the heap, whose size is exact. For those the thresholds now leave out the 32 MiB of an idle node.
 They also showed a fault of the tree: above 70% it refused every new prepared statement, and a driver prepares its `COMMIT`. Small ones are now exempt.
+Whether the test now fails with the thresholds disabled was not checked; `MemoryTreeTest` covers each of them.
 
 ## What remains
 

@@ -47,6 +47,10 @@ The largest sites were the growth of group tables (about 25% of all bytes) and a
 With a load average above 100, a third of the pause time was the wait for a safepoint, up to 260 ms: a scan thread of low priority that has no core stops all others.
 At a load average near 30 it was at most 4 ms.
 
+Commit 1008477f let only three scans of over 512K rows run at once beside refreshes, to bound the live group tables. One pair of runs with 400 analysts, 30,000 changes/s and
+400 queries/s showed no gain: workers paused for 5 to 9% of the time without it and 9 to 13% with it, and the p99 was 343 against 544 ms. The load averages were 147 and 214,
+so the pair shows no loss either. It is removed until a quiet machine has measured it.
+
 ## Compilation
 
 | Core-seconds of compilation in the first 80 s of load | Default | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=800` |

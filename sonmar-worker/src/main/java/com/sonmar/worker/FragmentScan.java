@@ -26,7 +26,6 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -54,9 +53,6 @@ final class FragmentScan {
     /** Each round of a scan for the latest rows reads this many times as much as the one before. */
     private static final int ROUND_GROWTH_FACTOR = 4;
 
-    /** Counting rows rather than time stops a queued scan before it has read ahead on all its threads. */
-    private static final int MIN_BULK_ROW_COUNT = 1 << 19;
-
     private record SplitRun(Split split, RowRun run) {}
 
     private final ScanRequest request;
@@ -66,7 +62,6 @@ final class FragmentScan {
     private final FragmentExecutor executor;
     private final MemoryBudget budget;
     private final ReadCounter counter;
-    private final AtomicLong startedRowCount = new AtomicLong();
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
     private FragmentScan(ScanRequest request, SplitReader reader, TaskRun run, ReadCounter counter) {
@@ -209,11 +204,6 @@ final class FragmentScan {
                 runs.reversed().stream().filter(this::isRequired).toList();
         if (requiredRuns.isEmpty()) {
             return;
-        }
-        long rowCount =
-                requiredRuns.stream().mapToLong(RowRun::estimateRowCount).sum();
-        if (startedRowCount.addAndGet(rowCount) > MIN_BULK_ROW_COUNT && account.isBesideRefreshes()) {
-            ticket.awaitBulkSlot();
         }
         // A step has either one row group, or tail chunks, which are decoded one at a time.
         try (MemoryReservation _ =

@@ -11,18 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the number of long scans on a worker. No estimate is needed: a scan runs until it has used a level's CPU time,
  * and then waits in that level's queue for one of its slots. So short scans never wait, and medium ones wait only for
- * each other. Beside refreshes, a scan of many rows also needs a bulk slot until its first level: more of them would share the same few
- * threads, and each would add its read-ahead and its groups to the collector's pauses.
+ * each other.
  */
 final class ScanAdmission {
     private static final List<Duration> LEVEL_CPU_TIMES = List.of(Duration.ofMillis(250), Duration.ofSeconds(10));
 
-    static final int BULK_SLOT_COUNT = 3;
-
-    /** The holders of the bulk slots may be waiting for the object store, so a scan continues without one after this. */
-    private static final Duration MAX_BULK_WAIT = Duration.ofSeconds(10);
-
-    private final Semaphore bulkSlots = new Semaphore(BULK_SLOT_COUNT, true);
     private final int slotCount;
     private final Duration queueTimeout;
     private final List<Semaphore> levels;
@@ -36,8 +29,7 @@ final class ScanAdmission {
     }
 
     int getQueuedCount() {
-        return bulkSlots.getQueueLength()
-                + levels.stream().mapToInt(Semaphore::getQueueLength).sum();
+        return levels.stream().mapToInt(Semaphore::getQueueLength).sum();
     }
 
     /** The slot of one scan, shared by its threads. */
@@ -45,25 +37,11 @@ final class ScanAdmission {
         private volatile int nextLevel;
         private @Nullable Semaphore heldLevel;
         private boolean isClosed;
-        private boolean hasRequestedBulkSlot;
 
         /** Waits until a scan that has used {@code usedNanos} of CPU time may continue, or throws SQLSTATE 53000. */
         void awaitAdmission(long usedNanos) {
             if (hasReachedNextLevel(usedNanos)) {
                 enterLevels(usedNanos);
-            }
-        }
-
-        /** Waits for a bulk slot, unless the scan has done so before or has reached a level. */
-        synchronized void awaitBulkSlot() {
-            if (isClosed || hasRequestedBulkSlot || nextLevel > 0) {
-                return;
-            }
-            hasRequestedBulkSlot = true;
-            try {
-                heldLevel = bulkSlots.tryAcquire(MAX_BULK_WAIT.toNanos(), TimeUnit.NANOSECONDS) ? bulkSlots : null;
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
             }
         }
 

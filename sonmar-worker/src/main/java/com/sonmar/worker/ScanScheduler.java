@@ -154,11 +154,6 @@ final class ScanScheduler implements AutoCloseable {
             return usedNanos.get();
         }
 
-        /** Returns whether this scan has only the threads that refreshes leave. */
-        boolean isBesideRefreshes() {
-            return !isForCache && usableCoreCount < threadCount;
-        }
-
         /** Runs a step of a few milliseconds that does not block, and waits for it. */
         void runStep(Runnable step) {
             runStep(step, true);

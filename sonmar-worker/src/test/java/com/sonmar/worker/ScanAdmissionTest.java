@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScanAdmissionTest {
@@ -47,25 +45,5 @@ class ScanAdmissionTest {
         assertThat(queued).isNotDone();
         running.close();
         assertThat(queued).succeedsWithin(Duration.ofMinutes(1));
-    }
-
-    @Test
-    void bulkSlotIsHeldUntilTheFirstLevel() {
-        ScanAdmission admission = new ScanAdmission(1, Duration.ofMinutes(5));
-        List<ScanAdmission.Ticket> running = Stream.generate(() -> admission.new Ticket())
-                .limit(ScanAdmission.BULK_SLOT_COUNT)
-                .toList();
-        running.forEach(ScanAdmission.Ticket::awaitBulkSlot);
-        running.forEach(ScanAdmission.Ticket::awaitBulkSlot);
-        CompletableFuture<Void> queued =
-                CompletableFuture.runAsync(() -> admission.new Ticket().awaitBulkSlot(), Thread::startVirtualThread);
-        while (admission.getQueuedCount() == 0 && !queued.isDone()) {
-            Futures.sleep(Duration.ofMillis(1));
-        }
-        assertThat(queued).isNotDone();
-
-        running.getFirst().awaitAdmission(MEDIUM_NANOS);
-
-        assertThat(queued).succeedsWithin(Duration.ofSeconds(8));
     }
 }
