@@ -49,7 +49,7 @@ At a load average near 30 it was at most 4 ms.
 
 Commit 1008477f let only three scans of over 512K rows run at once beside refreshes, to bound the live group tables. One pair of runs with 400 analysts, 30,000 changes/s and
 400 queries/s showed no gain: workers paused for 5 to 9% of the time without it and 9 to 13% with it, and the p99 was 343 against 544 ms. The load averages were 147 and 214,
-so the pair shows no loss either. It is removed until a quiet machine has measured it.
+so the pair shows no loss either. It is removed until it has been measured on an idle machine.
 
 ## Compilation
 

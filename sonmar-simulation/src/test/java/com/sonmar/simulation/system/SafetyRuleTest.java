@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Removes one safety rule at a time from the production code, and requires a simulation to notice. */
 class SafetyRuleTest {
@@ -132,8 +133,8 @@ class SafetyRuleTest {
                 new SafetyRule(
                         "a logged change supersedes an archived row",
                         SYSTEM,
-                        "keyed.FileSupersession#markRows",
-                        _ -> null,
+                        "keyed.KeyLocator#findSupersededRows",
+                        _ -> new RoaringBitmap(),
                         "P3"),
                 new SafetyRule(
                         "a cached aggregate serves no earlier cut",
