@@ -2,7 +2,6 @@ package com.sonmar.archive;
 
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.memory.MemoryTree;
@@ -19,21 +18,17 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Loads and caches the metadata of all tables' archives. Methods block and are thread-safe. */
 public final class Archive {
     private static final double INDEX_CACHE_FRACTION = 0.15;
     private static final double SNAPSHOT_CACHE_FRACTION = 0.05;
     private static final double COVERAGE_CACHE_FRACTION = 0.02;
-    private static final double SUMMARY_CACHE_FRACTION = 0.02;
-    private static final long SUMMARY_FILE_BYTES = 400;
-    private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
 
     private final ObjectStore store;
     private final MemoryAccount manifestMemory = MemoryTree.PROCESS.getAccount(MemoryUse.MANIFESTS);
     private final FileIO fileIo;
+    private final SummaryStore summaryStore;
     private final LruCache<DecodedObject, ArchiveSnapshot> snapshots =
             new LruCache<>(SNAPSHOT_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
     private final LruCache<String, LogCoverage> coverages = new LruCache<>(
@@ -42,9 +37,6 @@ public final class Archive {
                     * (coverage.offsets().length + 4L * coverage.positions().size() + 64));
     private final LruCache<DecodedObject, ManifestIndex> indexes =
             new LruCache<>(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
-    private final LruCache<String, SummaryIndex> summaryIndexes = new LruCache<>(
-            SUMMARY_CACHE_FRACTION,
-            index -> SUMMARY_FILE_BYTES * (1 + index.listFiles().count()));
 
     /** Snapshots and manifest indexes refer to columns by index, so each list of columns has its own. */
     private record DecodedObject(String location, List<Column> columns) {}
@@ -52,6 +44,7 @@ public final class Archive {
     public Archive(ObjectStore store) {
         this.store = store;
         fileIo = new IcebergFileIo(store);
+        summaryStore = new SummaryStore(store);
     }
 
     /** Returns the entry's snapshot, which has no files before the table's first commit. */
@@ -89,25 +82,16 @@ public final class Archive {
         return new LogCoverage(entry.clampPositions(stored.positions()), stored.offsets());
     }
 
-    /** Returns the summaries of the entry's snapshot. They are recomputable, so a damaged or outdated index counts as empty. */
+    /** Returns the summaries of the entry's snapshot. A damaged or outdated index counts as empty. */
     public SummaryIndex loadSummaries(TableEntry entry) {
         return loadSnapshot(entry)
                 .findSummaryLocation()
-                .map(location -> Futures.getResult(summaryIndexes.loadValue(location, () -> readSummaries(location))))
-                .filter(index -> index.stateVersion() == SummaryIndex.STATE_VERSION)
+                .map(summaryStore::loadIndex)
                 .orElse(SummaryIndex.EMPTY);
     }
 
-    private SummaryIndex readSummaries(String location) {
-        try {
-            return JsonFiles.read(store, location, SummaryIndex.class);
-        } catch (SonmarException e) {
-            if (!ObjectStore.isDamage(e)) {
-                throw e;
-            }
-            LOGGER.warn("Ignoring the summaries of {}: {}", location, e.getMessage());
-            return SummaryIndex.EMPTY;
-        }
+    public SummaryStore getSummaryStore() {
+        return summaryStore;
     }
 
     public ImportLedger loadLedger(TableEntry entry) {

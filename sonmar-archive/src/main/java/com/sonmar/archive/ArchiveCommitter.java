@@ -148,9 +148,9 @@ public final class ArchiveCommitter {
         checkNoConflict(
                 head,
                 change.summaries() == null
-                        || archive.loadSnapshot(head)
-                                .findSummaryLocation()
-                                .equals(archive.loadSnapshot(base).findSummaryLocation()),
+                        || archive.loadSummaries(head)
+                                .summaries()
+                                .equals(archive.loadSummaries(base).summaries()),
                 "the summaries have changed");
         switch (change) {
             case SnapshotChange.Summaries _ ->

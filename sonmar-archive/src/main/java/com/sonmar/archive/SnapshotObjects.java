@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.metadata.ArchivePointer;
@@ -7,7 +9,6 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +29,14 @@ public final class SnapshotObjects {
     private static final long MAX_COMPARED_FILE_COUNT = HeapLimit.COMPARED_FILES.getBytes() / 400;
 
     private final ArchiveSnapshot snapshot;
-    private final Set<String> rootLocations = new LinkedHashSet<>();
+    private final List<String> rootLocations = new ArrayList<>();
+    private final SummaryStore summaryStore;
+    private final SummaryIndex summaries;
 
     public SnapshotObjects(Archive archive, TableEntry entry) {
         snapshot = archive.loadSnapshot(entry);
+        summaryStore = archive.getSummaryStore();
+        summaries = archive.loadSummaries(entry);
         ArchivePointer pointer = entry.archive();
         if (pointer != null) {
             rootLocations.add(pointer.metadataLocation());
@@ -38,13 +45,13 @@ public final class SnapshotObjects {
                     snapshot.getManifests().metadata().currentSnapshot().manifestListLocation());
             snapshot.findLedgerLocation().ifPresent(rootLocations::add);
             snapshot.findSummaryLocation().ifPresent(rootLocations::add);
-            archive.loadSummaries(entry).listFiles().forEach(file -> rootLocations.add(file.path()));
         }
     }
 
-    /** Passes the objects to {@code consumer}, from several threads. It skips a manifest, with its files, if {@code isNewManifest} rejects its location. */
+    /** Passes the objects to {@code consumer}, from several threads. It skips a manifest or a page of a summary, with its files, if {@code isNewManifest} rejects its location. */
     public void forEachLocation(Predicate<String> isNewManifest, Consumer<String> consumer) {
         rootLocations.forEach(consumer);
+        summaryStore.listLocations(summaries, isNewManifest).forEach(consumer);
         List<ManifestFile> manifests = listManifests(snapshot.getGroups()).stream()
                 .filter(manifest -> isNewManifest.test(manifest.path()))
                 .toList();
@@ -94,11 +101,28 @@ public final class SnapshotObjects {
             comparisons.forEach(tasks::submit);
             tasks.awaitCompletion();
         }
+        consumer.accept(findExclusiveCells(Stream.concat(Stream.of(successor), Stream.ofNullable(predecessor))
+                .toList()));
         consumer.accept(rootLocations.stream()
                 .filter(location -> !successor.rootLocations.contains(location)
                         && (predecessor == null || !predecessor.rootLocations.contains(location)))
                 .toList());
         return true;
+    }
+
+    /** Returns the summaries' files and pages that none of {@code others} has. It reads no page that is shared. */
+    private Set<String> findExclusiveCells(List<SnapshotObjects> others) {
+        Set<String> ownPages = listPages().collect(Collectors.toSet());
+        Set<String> otherPages =
+                others.stream().flatMap(SnapshotObjects::listPages).collect(Collectors.toSet());
+        Set<String> locations = summaryStore.listLocations(summaries, page -> !otherPages.contains(page));
+        others.forEach(other ->
+                locations.removeAll(summaryStore.listLocations(other.summaries, page -> !ownPages.contains(page))));
+        return locations;
+    }
+
+    private Stream<String> listPages() {
+        return summaries.listGrains().flatMap(grain -> grain.pages().stream()).map(Summary.Page::location);
     }
 
     private static List<ManifestFile> listManifests(Collection<FileGroup> groups) {

@@ -137,9 +137,7 @@ final class SnapshotWriter {
         if (index.equals(previous)) {
             return parentSnapshot.findSummaryLocation();
         }
-        String location = locations.createLocation(".summaries.json");
-        JsonFiles.write(archive.getStore(), location, index);
-        return Optional.of(location);
+        return Optional.of(archive.getSummaryStore().writeIndex(locations, index));
     }
 
     private Optional<String> writeLedger(SnapshotChange change) {

@@ -94,15 +94,15 @@ record SummaryScanner(
                         instanceof SummaryRead read)) {
             return Optional.empty();
         }
-        List<SplitScan> scans = new ArrayList<>(read.listCellScans());
-        scans.addAll(read.listRowScans(archive, table, cut.getCut().positions()));
-        scans.forEach(scan -> usage.addScannedBytes(Split.estimateArchiveBytes(
-                scan.splits(),
-                scan.table().definition(),
-                scan.fragment().columns().size())));
         String explanation = "a summary by (%s)"
                 .formatted(String.join(", ", read.layout().definition().formatDimensions(table.definition())));
         try {
+            List<SplitScan> scans = new ArrayList<>(read.listCellScans(archive));
+            scans.addAll(read.listRowScans(archive, table, cut.getCut().positions()));
+            scans.forEach(scan -> usage.addScannedBytes(Split.estimateArchiveBytes(
+                    scan.splits(),
+                    scan.table().definition(),
+                    scan.fragment().columns().size())));
             return Optional.of(runner.apply(scans, new CacheUse(CacheUse.Kind.SUMMARY, explanation)));
         } catch (SonmarException e) {
             if (ObjectStore.isDamage(e)) {

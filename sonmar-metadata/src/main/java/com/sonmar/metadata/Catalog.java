@@ -7,6 +7,7 @@ import com.sonmar.common.schema.CatalogObject.IdleGroup;
 import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of all tables, views, comments and saved cuts. Versions are dense, and version 0 is the empty catalog. */
@@ -134,6 +136,14 @@ public final class Catalog {
     /** Returns the views in order of ID. */
     public List<CatalogObject.View> getViews() {
         return listObjects(CatalogObject.View.class);
+    }
+
+    /** Returns the summaries of the materialized views of a table. */
+    public List<DeclaredSummary> listDeclaredSummaries(long tableId) {
+        return viewsByName.values().stream()
+                .flatMap(view -> Stream.ofNullable(view.summary()))
+                .filter(summary -> summary.tableId() == tableId)
+                .toList();
     }
 
     /** Returns the saved cuts in order of ID. A pin on this version keeps them readable. */

@@ -41,7 +41,7 @@ public final class Views {
                     TypeOids.isCatalogString(output.type()) ? DataType.TEXT : output.type(),
                     true));
         }
-        return new View(0, name, sql, columns, lookup.getSources(), timeZone);
+        return new View(0, name, sql, columns, lookup.getSources(), timeZone, null);
     }
 
     /** Returns a plan that scans the columns on which a view depends. As in PostgreSQL, a whole row depends on none. */

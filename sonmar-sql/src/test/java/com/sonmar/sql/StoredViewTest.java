@@ -18,7 +18,7 @@ class StoredViewTest {
         TestDatabase database = new TestDatabase(new Planner());
         String query = "SELECT substring('abcdef', '2', '3') AS prefix";
         database.putView(new View(
-                1000, "prefixes", query, List.of(new Column(1, "prefix", DataType.TEXT, true)), Map.of(), null));
+                1000, "prefixes", query, List.of(new Column(1, "prefix", DataType.TEXT, true)), Map.of(), null, null));
 
         assertThat(database.queryRows("TABLE prefixes")).containsExactly(List.of("bcd"));
         assertThatThrownBy(() -> database.execute("CREATE VIEW other AS " + query))
@@ -32,9 +32,9 @@ class StoredViewTest {
         List<Column> newColumns =
                 List.of(oldColumns.getFirst(), new Column(2, "table_dropped", DataType.BOOLEAN, true));
         database.putSystemTable("sonmar.grants", newColumns);
-        View oldView = new View(1000, "old_grants", "SELECT * FROM sonmar.grants", oldColumns, Map.of(), null);
+        View oldView = new View(1000, "old_grants", "SELECT * FROM sonmar.grants", oldColumns, Map.of(), null, null);
         database.putView(oldView);
-        database.putView(new View(1001, "new_grants", oldView.sql(), newColumns, Map.of(), "UTC"));
+        database.putView(new View(1001, "new_grants", oldView.sql(), newColumns, Map.of(), "UTC", null));
 
         assertThat(listColumnNames(database, "TABLE old_grants")).containsExactly("privilege");
         assertThat(listColumnNames(database, "TABLE new_grants")).containsExactly("privilege", "table_dropped");
@@ -45,7 +45,7 @@ class StoredViewTest {
     @Test
     void viewWithAnotherColumnCountKeepsItsTextInAListing() {
         List<Column> columns = List.of(new Column(1, "a", DataType.INTEGER, true));
-        View view = new View(1000, "pairs", "SELECT 1, 2", columns, Map.of(), null);
+        View view = new View(1000, "pairs", "SELECT 1, 2", columns, Map.of(), null, null);
 
         assertThat(ViewDefinition.formatQuery(view, new TestDatabase(new Planner())))
                 .isEqualTo(view.sql());

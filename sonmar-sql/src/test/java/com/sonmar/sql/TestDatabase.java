@@ -178,7 +178,8 @@ final class TestDatabase implements TableLookup {
                                 view.sql(),
                                 view.columns(),
                                 view.sources(),
-                                view.timeZone()));
+                                view.timeZone(),
+                                null));
             }
             case SchemaCommand.Drop drop ->
                 drop.names().forEach(drop.kind() == SchemaCommand.RelationKind.VIEW ? views::remove : tables::remove);

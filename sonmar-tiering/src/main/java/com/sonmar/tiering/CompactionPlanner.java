@@ -68,7 +68,7 @@ public enum CompactionPlanner {
     abstract boolean needsPurge(ArchiveFile file);
 
     /** Returns disjoint jobs. */
-    List<List<ArchiveFile>> planJobs(TableDefinition table, List<ArchiveFile> files) {
+    public List<List<ArchiveFile>> planJobs(TableDefinition table, List<ArchiveFile> files) {
         Map<Partition, List<ArchiveFile>> smallFiles = files.stream()
                 .filter(file -> file.getLiveRowCount() < DataFileWriter.SMALL_FILE_ROW_COUNT
                         && file.sizeInBytes() < SMALL_FILE_BYTES)

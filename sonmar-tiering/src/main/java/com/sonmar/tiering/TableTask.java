@@ -3,7 +3,6 @@ package com.sonmar.tiering;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.archive.ArchiveCommitter;
-import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
@@ -11,6 +10,7 @@ import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
@@ -22,6 +22,7 @@ import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.tiering.summary.SummaryLimits;
 import com.sonmar.tiering.summary.SummaryMaintainer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -75,6 +76,9 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private final SummaryMaintainer summaries;
     private final AtomicBoolean isMaintainingSummaries = new AtomicBoolean();
     private final ReentrantLock writeLock = new ReentrantLock(true);
+    /** Held by work on summaries that has written objects, until their commit. It is taken before {@link #writeLock}. */
+    private final ReentrantLock summaryLock = new ReentrantLock(true);
+
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Counter tieredRows;
     private final Counter compactedFiles;
@@ -128,11 +132,16 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 context.reader(),
                 context.writerPool(),
                 committer,
+                locations,
                 this,
-                cells -> context.createWriter(locations, cells, ArchiveFile.ANY_SHARD),
-                context.settings().get(TieringSettings.SUMMARY_MAX_CELL_FRACTION));
+                SummaryLimits.create(
+                        context.writerPool(), context.settings().get(TieringSettings.SUMMARY_MAX_CELL_FRACTION)));
         collector = context.createCollector(
-                tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
+                tableId,
+                () -> runLocked(
+                        summaryLock,
+                        () -> runLocked(
+                                writeLock, () -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty())));
 
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
@@ -180,7 +189,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     /** Most tables have no summary, so the job starts with the first sign of one. */
-    private void startSummaryJob() {
+    void startSummaryJob() {
         if (!isMaintainingSummaries.getAndSet(true)) {
             executor.execute(
                     new PeriodicJob("Summaries of table " + tableId, SUMMARY_INTERVAL, summaries::maintainSummaries));
@@ -466,11 +475,20 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     @Override
     public <T> T runOnHead(Function<TableEntry, T> step) {
-        return runLocked(() -> runPinned(step));
+        return runLocked(writeLock, () -> runPinned(step));
     }
 
     @Override
-    public <T> T runPinned(Function<TableEntry, T> step) {
+    public <T> T runBesideRounds(Function<TableEntry, T> step) {
+        return runLocked(summaryLock, () -> runPinned(step));
+    }
+
+    @Override
+    public List<DeclaredSummary> listDeclarations() {
+        return context.metadata().getCatalogStore().getCached().listDeclaredSummaries(tableId);
+    }
+
+    private <T> T runPinned(Function<TableEntry, T> step) {
         try (Pin pin = LatestPins.pinLatestVersion(context.metadata())) {
             return step.apply(context.metadata()
                     .getCatalogStore()
@@ -479,9 +497,9 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         }
     }
 
-    private <T> T runLocked(Supplier<T> action) {
+    private <T> T runLocked(ReentrantLock lock, Supplier<T> action) {
         try {
-            writeLock.lockInterruptibly();
+            lock.lockInterruptibly();
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         }
@@ -490,7 +508,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             checkState(!executor.isShutdown(), "the task of table %s is closed", tableId);
             return action.get();
         } finally {
-            writeLock.unlock();
+            lock.unlock();
         }
     }
 }

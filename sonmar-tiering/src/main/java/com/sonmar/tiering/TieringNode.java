@@ -11,6 +11,8 @@ import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.keyed.KeyLocator;
@@ -272,6 +274,12 @@ public final class TieringNode implements RoleService {
             }
             if (tasks.get(table.id()) instanceof TableTask task) {
                 task.registerLag(table.name());
+            }
+        }
+        for (CatalogObject.View view : catalog.getViews()) {
+            if (view.summary() instanceof DeclaredSummary summary
+                    && tasks.get(summary.tableId()) instanceof TableTask task) {
+                task.startSummaryJob();
             }
         }
     }

@@ -1,7 +1,7 @@
 package com.sonmar.archive.maintenance;
 
-import com.sonmar.archive.summary.SummaryDefinition;
 import com.sonmar.archive.summary.SummaryDemand;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
 

@@ -1,6 +1,7 @@
 package com.sonmar.archive.summary;
 
 import com.sonmar.archive.IntegerRange;
+import com.sonmar.common.schema.SummaryDefinition;
 import java.util.List;
 
 /**

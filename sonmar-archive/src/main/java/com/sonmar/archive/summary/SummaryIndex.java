@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * @param changedDays the times, in whole UTC days, whose rows have changed without their cells; no summary is valid for them
  */
 public record SummaryIndex(int stateVersion, List<Summary> summaries, List<IntegerRange> changedDays) {
-    /** Changes with the encoding of any stored state. Summaries of another version are ignored. */
-    public static final int STATE_VERSION = 1;
+    /** Changes with the layout of the index and with the encoding of any stored state. Summaries of another version are ignored. */
+    public static final int STATE_VERSION = 2;
 
     public static final SummaryIndex EMPTY = of(List.of());
 
@@ -36,7 +36,8 @@ public record SummaryIndex(int stateVersion, List<Summary> summaries, List<Integ
     /** Returns the index after {@code change}. Rows that come or go without cells make their days invalid. */
     public SummaryIndex applyChange(SnapshotChange change) {
         if (change.summaries() instanceof SummaryIndex updated) {
-            return updated;
+            // An import may have changed further days since a round began.
+            return change instanceof SnapshotChange.Tiering ? withSummaries(updated.summaries) : updated;
         }
         if (summaries.isEmpty() || change instanceof SnapshotChange.Compaction) {
             return this;
@@ -65,8 +66,8 @@ public record SummaryIndex(int stateVersion, List<Summary> summaries, List<Integ
                         .toList());
     }
 
-    public Stream<ArchiveFile> listFiles() {
-        return summaries.stream().flatMap(Summary::listFiles);
+    public Stream<Summary.Grain> listGrains() {
+        return summaries.stream().flatMap(summary -> summary.grains().stream());
     }
 
     private static Range<Long> toDays(IntegerRange times) {

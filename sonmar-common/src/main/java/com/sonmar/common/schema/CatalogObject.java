@@ -17,6 +17,7 @@ public sealed interface CatalogObject {
      * @param sources the relation that each name in {@code sql} denoted when the view was defined; system relations are
      *     left out
      * @param timeZone the zone of the text's {@code timestamptz} literals; null in a view of a version that did not record it
+     * @param summary null unless the view is materialized
      */
     record View(
             long id,
@@ -24,14 +25,19 @@ public sealed interface CatalogObject {
             String sql,
             List<Column> columns,
             Map<String, Source> sources,
-            @Nullable String timeZone)
+            @Nullable String timeZone,
+            @Nullable DeclaredSummary summary)
             implements CatalogObject {
+        public View withSummary(DeclaredSummary newSummary) {
+            return new View(id, name, sql, columns, sources, timeZone, newSummary);
+        }
+
         public View withIdentity(long newId, String newName) {
-            return new View(newId, newName, sql, columns, sources, timeZone);
+            return new View(newId, newName, sql, columns, sources, timeZone, summary);
         }
 
         public View withColumns(List<Column> newColumns) {
-            return new View(id, name, sql, newColumns, sources, timeZone);
+            return new View(id, name, sql, newColumns, sources, timeZone, summary);
         }
 
         public boolean dependsOn(long relationId) {

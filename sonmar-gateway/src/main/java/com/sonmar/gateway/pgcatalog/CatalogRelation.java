@@ -75,6 +75,10 @@ record CatalogRelation(
         return table != null;
     }
 
+    boolean isMaterializedView() {
+        return view != null && view.summary() != null;
+    }
+
     boolean isKeyed() {
         return table != null && table.definition().isKeyed();
     }

@@ -77,6 +77,7 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             case "pg_description" -> RelationRows.listDescriptions(snapshot);
             case "pg_index" -> RelationRows.listIndexes(snapshot);
             case "pg_indexes" -> RelationRows.listIndexDefinitions(snapshot);
+            case "pg_matviews" -> RelationRows.listMaterializedViews(snapshot);
             case "pg_stat_user_tables" -> RelationRows.listTableStatistics(snapshot);
             case "pg_tables" -> RelationRows.listTables(snapshot);
             case "pg_views" -> RelationRows.listViews(snapshot);

@@ -28,7 +28,7 @@ final class RelationRows {
                                         relation.oid(),
                                         relation.name(),
                                         relation.columns().size())
-                                .set("relkind", relation.isTable() ? "r" : "v")
+                                .set("relkind", relation.isTable() ? "r" : relation.isMaterializedView() ? "m" : "v")
                                 .set("relam", relation.isTable() ? ObjectIds.HEAP_ACCESS_METHOD : 0)
                                 .set("relreplident", relation.isTable() ? "d" : "n")
                                 .set("relhasindex", relation.isKeyed())
@@ -128,10 +128,23 @@ final class RelationRows {
 
     static Stream<CatalogRow> listViews(CatalogSnapshot snapshot) {
         return snapshot.streamViews()
+                .filter(view -> !view.isMaterializedView())
                 .map(view -> new CatalogRow()
                         .set("schemaname", view.schema())
                         .set("viewname", view.name())
                         .set("viewowner", CatalogSnapshot.OWNER_NAME)
+                        .set("definition", snapshot.formatViewDefinition(view)));
+    }
+
+    static Stream<CatalogRow> listMaterializedViews(CatalogSnapshot snapshot) {
+        return snapshot.streamViews()
+                .filter(CatalogRelation::isMaterializedView)
+                .map(view -> new CatalogRow()
+                        .set("schemaname", view.schema())
+                        .set("matviewname", view.name())
+                        .set("matviewowner", CatalogSnapshot.OWNER_NAME)
+                        .set("hasindexes", false)
+                        .set("ispopulated", true)
                         .set("definition", snapshot.formatViewDefinition(view)));
     }
 

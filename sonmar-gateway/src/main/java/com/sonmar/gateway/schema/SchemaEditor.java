@@ -42,6 +42,9 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             case SchemaCommand.Alter alter -> alterRelation(alter);
             case SchemaCommand.Truncate truncate -> truncate.names().forEach(this::truncateTable);
             case SchemaCommand.CreateView create -> createView(create);
+            case SchemaCommand.CreateMaterializedView create -> createMaterializedView(create);
+            case SchemaCommand.RefreshMaterializedView refresh ->
+                getRelation(refresh.name(), RelationKind.MATERIALIZED_VIEW);
             case SchemaCommand.SetComment comment -> setComment(comment);
             case SchemaCommand.CreateIndex index -> {
                 NamedRelation table = getRelation(index.table(), RelationKind.TABLE);
@@ -65,7 +68,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
 
     private void dropRelations(SchemaCommand.Drop drop) {
         Map<Long, String> namesById = new LinkedHashMap<>();
-        String kind = drop.kind().name().toLowerCase(Locale.ROOT);
+        String kind = drop.kind().getKeywords().toLowerCase(Locale.ROOT);
         for (String name : drop.names()) {
             if (draft.getCatalog().hasRelation(name)) {
                 namesById.put(getRelation(name, drop.kind()).id(), name);
@@ -108,6 +111,20 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             draft.getCatalog().checkNameIsFree(create.name());
         }
         draft.applyEdit(CatalogEdit.forObject(view.withIdentity(id, view.name())));
+    }
+
+    private void createMaterializedView(SchemaCommand.CreateMaterializedView create) {
+        String name = create.view().name();
+        if (draft.getCatalog().hasRelation(name)) {
+            skipOrFail(create.ifNotExists(), SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+            return;
+        }
+        CatalogDraft trial =
+                new CatalogDraft(draft.getCatalog(), draft.getLookup().systemTables());
+        new SchemaEditor(trial, endPositions, notices).createView(create.view());
+        View view = trial.getCatalog().findView(name).orElseThrow();
+        draft.applyEdit(
+                CatalogEdit.forObject(view.withSummary(SummaryDeclarations.deriveSummary(view, trial.getLookup()))));
     }
 
     private static boolean areColumnsCompatible(List<Column> left, List<Column> right) {
@@ -153,7 +170,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             skipOrFail(alter.ifExists(), SqlState.UNDEFINED_TABLE, "relation \"" + alter.name() + "\" does not exist");
             return;
         }
-        long id = getRelation(alter.name(), alter.kind() == RelationKind.VIEW ? RelationKind.VIEW : null)
+        long id = getRelation(alter.name(), alter.kind() == RelationKind.TABLE ? null : alter.kind())
                 .id();
         for (SchemaCommand.Action action : alter.actions()) {
             if (action instanceof SchemaCommand.RenameRelation rename) {
@@ -292,14 +309,18 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     private NamedRelation getRelation(String name, @Nullable RelationKind expectedKind) {
         NamedRelation relation = draft.getCatalog()
                 .findView(name)
-                .map(view -> new NamedRelation(RelationKind.VIEW, view.id(), name, view.columns()))
+                .map(view -> new NamedRelation(
+                        view.summary() == null ? RelationKind.VIEW : RelationKind.MATERIALIZED_VIEW,
+                        view.id(),
+                        name,
+                        view.columns()))
                 .orElseGet(() -> {
                     TableDefinition table = draft.getCatalog().getTable(name).definition();
                     return new NamedRelation(RelationKind.TABLE, table.id(), name, table.columns());
                 });
         if (expectedKind != null && expectedKind != relation.kind()) {
             throw SqlState.WRONG_OBJECT_TYPE.toException(
-                    "\"%s\" is not a %s", name, expectedKind.name().toLowerCase(Locale.ROOT));
+                    "\"%s\" is not a %s", name, expectedKind.getKeywords().toLowerCase(Locale.ROOT));
         }
         return relation;
     }

@@ -22,9 +22,15 @@ record SchemaStatements(GatewaySession session) {
         return addChange(
                 command.getTag(),
                 new SchemaChange.RunCommand(
-                        command instanceof SchemaCommand.CreateView view
-                                ? view.withTimeZone(session.getTimeZone())
-                                : command));
+                        switch (command) {
+                            case SchemaCommand.CreateView view -> view.withTimeZone(session.getTimeZone());
+                            case SchemaCommand.CreateMaterializedView(
+                                    SchemaCommand.CreateView view,
+                                    boolean ifNotExists) ->
+                                new SchemaCommand.CreateMaterializedView(
+                                        view.withTimeZone(session.getTimeZone()), ifNotExists);
+                            default -> command;
+                        }));
     }
 
     StatementResult changeAccounts(AccountStatement statement) {

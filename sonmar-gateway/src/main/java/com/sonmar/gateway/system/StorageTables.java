@@ -1,10 +1,7 @@
 package com.sonmar.gateway.system;
 
 import com.sonmar.archive.Archive;
-import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.SnapshotTotals;
-import com.sonmar.archive.summary.Summary;
-import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -12,8 +9,6 @@ import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.Coordinator;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Role;
@@ -21,7 +16,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeReport;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.Cut;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -47,10 +41,8 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
 
     private record SnapshotRow(String tableName, ArchivePointer pointer, SnapshotTotals totals) {}
 
-    private record SummaryRow(TableDefinition table, Summary summary, TimeRanges times) {}
-
     public void registerTables(SystemTables tables) {
-        registerSummaries(tables);
+        tables.register(new SummaryTable(archive).createTable());
         tables.register(new SystemTable<>(
                         "sonmar.saved_cuts",
                         context -> context.getCut().getCatalog().getSavedCuts())
@@ -120,68 +112,8 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                         "metadata_location", DataType.TEXT, row -> row.pointer().metadataLocation()));
     }
 
-    private void registerSummaries(SystemTables tables) {
-        tables.register(new SystemTable<>("sonmar.summaries", this::readSummaries)
-                .addColumn("table_name", DataType.TEXT, row -> row.table().name())
-                .addColumn(
-                        "dimensions",
-                        DataType.ofArray(DataType.TEXT),
-                        row -> row.summary().definition().formatDimensions(row.table()))
-                .addColumn(
-                        "measures",
-                        DataType.ofArray(DataType.TEXT),
-                        row -> row.summary().definition().formatMeasures(row.table()))
-                .addColumn(
-                        "finest_bucket",
-                        DataType.INTERVAL,
-                        row -> Duration.of(row.summary().grains().getFirst().bucketMicros(), ChronoUnit.MICROS))
-                .addColumn(
-                        "covered_from",
-                        DataType.TIMESTAMPTZ,
-                        row -> row.times().isEmpty()
-                                ? null
-                                : Instant.EPOCH.plus(row.times().findMinTime(), ChronoUnit.MICROS))
-                .addColumn("covered_hours", DataType.BIGINT, row -> row.times().getLength() / SummaryTimes.HOUR)
-                .addColumn(
-                        "cell_count",
-                        DataType.BIGINT,
-                        row -> row.summary()
-                                .listFiles()
-                                .mapToLong(ArchiveFile::rowCount)
-                                .sum())
-                .addColumn(
-                        "file_count",
-                        DataType.BIGINT,
-                        row -> row.summary().listFiles().count())
-                .addColumn(
-                        "size_bytes",
-                        DataType.BIGINT,
-                        row -> row.summary()
-                                .listFiles()
-                                .mapToLong(ArchiveFile::sizeInBytes)
-                                .sum()));
-    }
-
     private static Stream<TableEntry> listTables(SystemContext context) {
         return context.getCut().getCatalog().getTables().stream();
-    }
-
-    /** Counts only the covered times before the cut. */
-    private List<SummaryRow> readSummaries(SystemContext context) {
-        TimeRanges past =
-                TimeRanges.of(TimeRanges.MIN_TIME, context.getCut().getCut().timestampMicros());
-        return listTables(context)
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, table -> {
-                    SummaryIndex index = archive.loadSummaries(table);
-                    return index.summaries().stream()
-                            .filter(summary -> summary.definition().matchesTable(table.definition()))
-                            .map(summary -> new SummaryRow(
-                                    table.definition(),
-                                    summary,
-                                    SummaryTimes.findValidTimes(index, summary).intersect(past)));
-                }))
-                .flatMap(rows -> rows)
-                .toList();
     }
 
     private List<TieringRow> readTiering(SystemContext context) {

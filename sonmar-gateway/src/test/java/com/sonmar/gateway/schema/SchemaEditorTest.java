@@ -21,7 +21,7 @@ class SchemaEditorTest {
     void replacesAViewWhoseTypeAnEarlierReleaseDerived() {
         String sql = "SELECT extract(epoch FROM now()) AS seconds";
         List<Column> storedColumns = List.of(new Column(1, "seconds", DataType.ofNumeric(18, 6), true));
-        draft.applyEdit(CatalogEdit.forObject(new View(1, "clock", sql, storedColumns, Map.of(), null)));
+        draft.applyEdit(CatalogEdit.forObject(new View(1, "clock", sql, storedColumns, Map.of(), null, null)));
 
         assertThatThrownBy(() -> replaceView("SELECT 1 AS seconds")).hasMessageContaining("change the type");
         replaceView(sql);

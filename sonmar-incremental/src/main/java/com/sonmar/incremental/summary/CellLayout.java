@@ -2,8 +2,8 @@ package com.sonmar.incremental.summary;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.archive.summary.SummaryDefinition;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.AggregateResolver;

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.summary.Summary;
-import com.sonmar.archive.summary.SummaryDefinition;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.fragment.Fragment;
@@ -129,9 +129,8 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
     /** Returns the fragment's times in the days for which some candidate may have cells. */
     private TimeRanges findOccupiedTimes(List<Summary> candidates) {
         TimeRanges occupied = SummaryTimes.fromRanges(candidates.stream()
-                        .flatMap(summary -> summary.grains().getLast().files().stream())
-                        .map(file -> new IntegerRange(
-                                file.sortRange().min(), file.sortRange().max() + SummaryTimes.DAY - 1))
+                        .flatMap(summary -> summary.grains().getLast().listBounds())
+                        .map(bounds -> new IntegerRange(bounds.min(), bounds.max() + SummaryTimes.DAY - 1))
                         .toList())
                 .intersect(times);
         long now = fragment.context().nowMicros();
@@ -151,7 +150,11 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
             remaining = remaining.subtract(buckets);
             if (!buckets.isEmpty()) {
                 parts.add(new SummaryRead.Part(
-                        grain.bucketMicros(), buckets, SummaryTimes.selectFiles(grain.files(), buckets)));
+                        buckets,
+                        new Summary.Grain(
+                                grain.bucketMicros(),
+                                SummaryTimes.selectFiles(grain.files(), buckets),
+                                SummaryTimes.selectPages(grain.pages(), buckets))));
             }
         }
         return new SummaryRead(this, layout, validTimes.subtract(remaining), parts);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.summary.Summary;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
@@ -39,39 +40,50 @@ import java.util.stream.Stream;
  * @param times those whose archived rows the query must not read; the {@code parts} cover each of them exactly once
  */
 public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges times, List<Part> parts) {
-    /** The cells of {@code files} in the whole buckets {@code times}. */
-    public record Part(long bucketMicros, TimeRanges times, List<ArchiveFile> files) {}
+    /** The part of {@code cells} that is in the whole buckets {@code times}. */
+    public record Part(TimeRanges times, Summary.Grain cells) {
+        List<ArchiveFile> listFiles(Archive archive) {
+            return Stream.concat(
+                            cells.files().stream(),
+                            SummaryTimes.selectFiles(archive.getSummaryStore().loadFiles(cells.pages()), times)
+                                    .stream())
+                    .toList();
+        }
+    }
 
     public SummaryRead {
         TimeRanges uncovered = times;
         for (Part part : parts) {
             checkState(
                     part.times.subtract(uncovered).isEmpty()
-                            && part.times.alignOutward(part.bucketMicros).equals(part.times),
+                            && part.times
+                                    .alignOutward(part.cells.bucketMicros())
+                                    .equals(part.times),
                     "the buckets %s of %s microseconds are partial, or outside the uncovered times %s",
                     part.times,
-                    part.bucketMicros,
+                    part.cells.bucketMicros(),
                     uncovered);
             uncovered = uncovered.subtract(part.times);
         }
         checkState(uncovered.isEmpty(), "no cells cover the times %s", uncovered);
     }
 
-    /** Returns the number of cells in the selected files. */
+    /** Returns the number of cells in the selected files and pages. */
     public long countCells() {
         return parts.stream()
-                .flatMap(part -> part.files.stream())
-                .mapToLong(ArchiveFile::rowCount)
+                .mapToLong(part -> part.cells.computeTotals().cellCount())
                 .sum();
     }
 
-    /** Returns the scans of the cells. Their outputs are partial states of the query. */
-    public List<SplitScan> listCellScans() {
+    /** Returns the scans of the cells. Their outputs are partial states of the query. It throws if a page is damaged. */
+    public List<SplitScan> listCellScans(Archive archive) {
         TableEntry cellTable = new TableEntry(layout.createCellTable(), List.of(), null, false);
         return parts.stream()
-                .filter(part -> !part.files.isEmpty())
                 .map(part -> new SplitScan(
-                        cellTable, createCellFragment(cellTable.definition(), part.times), toSplits(part.files)))
+                        cellTable,
+                        createCellFragment(cellTable.definition(), part.times),
+                        toSplits(part.listFiles(archive))))
+                .filter(scan -> !scan.splits().isEmpty())
                 .toList();
     }
 

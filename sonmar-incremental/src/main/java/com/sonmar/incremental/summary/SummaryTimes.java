@@ -5,6 +5,7 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.evaluate.TimeGranules;
 import com.sonmar.functions.expression.Expression;
@@ -34,6 +35,33 @@ public final class SummaryTimes {
     /** Returns the times whose rows the cells of {@code summary}, which is in {@code index}, hold exactly. */
     public static TimeRanges findValidTimes(SummaryIndex index, Summary summary) {
         return fromRanges(summary.times()).subtract(fromRanges(index.changedDays()));
+    }
+
+    /** Returns the most complete summary of {@code index} for {@code declaration}, or else a new one. */
+    public static Summary findDeclaredSummary(SummaryIndex index, DeclaredSummary declaration) {
+        return index.summaries().stream()
+                .filter(summary -> summary.serves(declaration))
+                .min(Comparator.comparingLong(
+                        summary -> findMissingTimes(index, summary, declaration).getLength()))
+                .orElseGet(() -> Summary.createEmpty(
+                        declaration.definition(),
+                        true,
+                        BUCKET_LENGTHS.stream().filter(length -> length >= declaration.maxBucketMicros())));
+    }
+
+    /** Returns the times that {@code declaration} needs and {@code summary} lacks, as whole minutes. */
+    public static TimeRanges findMissingTimes(SummaryIndex index, Summary summary, DeclaredSummary declaration) {
+        return SUPPORTED
+                .intersect(TimeRanges.of(declaration.minTime(), TimeRanges.MAX_TIME))
+                .alignOutward(HOUR)
+                .intersect(SUPPORTED)
+                .subtract(findValidTimes(index, summary));
+    }
+
+    public static List<Summary.Page> selectPages(List<Summary.Page> pages, TimeRanges times) {
+        return pages.stream()
+                .filter(page -> times.overlaps(page.times().min(), page.times().max()))
+                .toList();
     }
 
     public static TimeRanges fromRanges(List<IntegerRange> ranges) {

@@ -4,6 +4,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
@@ -103,7 +104,12 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
         }
-        List<SplitScan> scans = read.listCellScans();
+        List<SplitScan> scans;
+        try {
+            scans = read.listCellScans(archive);
+        } catch (SonmarException e) {
+            return Optional.of(CacheResult.of(CacheOutcome.TOO_MANY_ROWS));
+        }
         List<CacheResult> parts = new ArrayList<>(TaskGroup.mapConcurrently(
                 scans,
                 scans.size(),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that become a {@link SchemaCommand}. */
 final class SchemaCommandParser {
-    static final Set<String> FIRST_KEYWORDS = Keywords.toSet("create alter drop truncate comment");
+    static final Set<String> FIRST_KEYWORDS = Keywords.toSet("create alter drop truncate comment refresh");
     private static final Set<String> CONSTRAINT_STARTS =
             Keywords.toSet("constraint primary unique check foreign exclude");
 
@@ -33,12 +33,12 @@ final class SchemaCommandParser {
     @Nullable
     SchemaCommand tryParseCommand() {
         for (RelationKind kind : RelationKind.values()) {
-            String keyword = kind.name().toLowerCase(Locale.ROOT);
-            if (tokens.acceptSequence("drop", keyword)) {
+            String keywords = kind.getKeywords().toLowerCase(Locale.ROOT);
+            if (acceptKeywords("drop " + keywords)) {
                 boolean ifExists = tokens.acceptSequence("if", "exists");
                 return new SchemaCommand.Drop(kind, parseNames(), ifExists, parseCascade());
             }
-            if (tokens.acceptSequence("alter", keyword)) {
+            if (acceptKeywords("alter " + keywords)) {
                 boolean ifExists = tokens.acceptSequence("if", "exists");
                 tokens.accept("only");
                 String name = definitions.parsePublicTableName();
@@ -48,7 +48,7 @@ final class SchemaCommandParser {
                         ifExists,
                         tokens.accept("rename") ? List.of(parseRename()) : tokens.parseList(this::parseAction));
             }
-            if (tokens.acceptSequence("comment", "on", keyword)) {
+            if (acceptKeywords("comment on " + keywords)) {
                 return new SchemaCommand.SetComment(kind, definitions.parsePublicTableName(), null, parseCommentText());
             }
         }
@@ -66,8 +66,39 @@ final class SchemaCommandParser {
         if (tokens.acceptSequence("create", "index")) {
             return parseCreateIndex();
         }
+        if (acceptKeywords("create materialized view")) {
+            boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+            SchemaCommand.CreateView view = parseCreateView(false);
+            skipDataClause();
+            return new SchemaCommand.CreateMaterializedView(view, ifNotExists);
+        }
+        if (tokens.accept("refresh")) {
+            tokens.expect("materialized");
+            tokens.expect("view");
+            tokens.accept("concurrently");
+            String name = definitions.parsePublicTableName();
+            skipDataClause();
+            return new SchemaCommand.RefreshMaterializedView(name);
+        }
         boolean orReplace = tokens.acceptSequence("create", "or", "replace", "view");
-        return orReplace || tokens.acceptSequence("create", "view") ? parseCreateView(orReplace) : null;
+        if (!orReplace && !tokens.acceptSequence("create", "view")) {
+            return null;
+        }
+        SchemaCommand view = parseCreateView(orReplace);
+        tokens.refuse("with", "WITH CHECK OPTION");
+        return view;
+    }
+
+    private boolean acceptKeywords(String keywords) {
+        return tokens.acceptSequence(keywords.split(" ", -1));
+    }
+
+    /** A materialized view always has its rows, also WITH NO DATA. */
+    private void skipDataClause() {
+        if (tokens.accept("with")) {
+            tokens.accept("no");
+            tokens.expect("data");
+        }
     }
 
     /** No table has a sequence or a foreign key, so the clauses about them have no effect. */
@@ -106,7 +137,7 @@ final class SchemaCommandParser {
         return new SchemaCommand.CreateIndex(table, columnNames);
     }
 
-    private SchemaCommand parseCreateView(boolean orReplace) {
+    private SchemaCommand.CreateView parseCreateView(boolean orReplace) {
         String name = definitions.parsePublicTableName();
         List<String> columnNames = tokens.parseOptionalIdentifierList().stream()
                 .map(Identifier::name)
@@ -115,7 +146,6 @@ final class SchemaCommandParser {
         tokens.expect("as");
         int startOffset = tokens.getOffset();
         queries.parseQuery(queries.parseCommonTables());
-        tokens.refuse("with", "WITH CHECK OPTION");
         if (shape.getParameterCount() > 0) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, startOffset, "a view cannot have parameters");
         }

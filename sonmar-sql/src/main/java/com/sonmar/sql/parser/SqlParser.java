@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlParser {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
             alter checkpoint cluster comment do grant import listen
-            load lock merge notify reassign refresh reindex revoke security""");
+            load lock merge notify reassign reindex revoke security""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function global group index language local materialized operator or owned policy procedure publication

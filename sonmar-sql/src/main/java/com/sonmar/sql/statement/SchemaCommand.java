@@ -12,13 +12,19 @@ public sealed interface SchemaCommand extends Command {
 
     enum RelationKind {
         TABLE,
-        VIEW
+        VIEW,
+        MATERIALIZED_VIEW;
+
+        /** Returns the keywords of this kind, in upper case. */
+        public String getKeywords() {
+            return name().replace('_', ' ');
+        }
     }
 
     record Drop(RelationKind kind, List<String> names, boolean ifExists, boolean cascade) implements SchemaCommand {
         @Override
         public String getTag() {
-            return "DROP " + kind;
+            return "DROP " + kind.getKeywords();
         }
     }
 
@@ -26,7 +32,7 @@ public sealed interface SchemaCommand extends Command {
     record Alter(RelationKind kind, String name, boolean ifExists, List<Action> actions) implements SchemaCommand {
         @Override
         public String getTag() {
-            return "ALTER " + kind;
+            return "ALTER " + kind.getKeywords();
         }
     }
 
@@ -51,6 +57,21 @@ public sealed interface SchemaCommand extends Command {
         @Override
         public String getTag() {
             return "CREATE VIEW";
+        }
+    }
+
+    record CreateMaterializedView(CreateView view, boolean ifNotExists) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "CREATE MATERIALIZED VIEW";
+        }
+    }
+
+    /** A materialized view is always fresh, so the name is checked and nothing changes. */
+    record RefreshMaterializedView(String name) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "REFRESH MATERIALIZED VIEW";
         }
     }
 

@@ -1,12 +1,16 @@
 package com.sonmar.tiering.summary;
 
+import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongFunction;
 
 /** Divides times into steps of bounded size, latest first, without listing the files of all of them. */
 final class BackfillSteps {
@@ -20,12 +24,36 @@ final class BackfillSteps {
         long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         long end = Math.min(
                 times.getEnd(times.getRangeCount() - 1), nowMicros / SummaryTimes.MINUTE * SummaryTimes.MINUTE);
-        for (long length = SummaryTimes.MINUTE; ; length *= GROWTH_FACTOR) {
-            TimeRanges step = times.intersect(TimeRanges.of(end - length, TimeRanges.MAX_TIME));
-            if (step.equals(times)
-                    || ArchivedTimes.planFiles(snapshot, step).estimateRowCount() >= rowCount / GROWTH_FACTOR) {
+        LongFunction<TimeRanges> selectMinutes =
+                count -> times.intersect(TimeRanges.of(end - count * SummaryTimes.MINUTE, TimeRanges.MAX_TIME));
+        // A sparse period may follow a dense one, so the search doubles the length, and bisects once that is too long.
+        long shortCount = 0;
+        long longCount = Long.MAX_VALUE;
+        while (longCount - shortCount > 1) {
+            long count = longCount == Long.MAX_VALUE
+                    ? Math.max(1, shortCount * GROWTH_FACTOR)
+                    : LongMath.mean(shortCount, longCount);
+            TimeRanges step = selectMinutes.apply(count);
+            long stepRowCount = estimateRowCount(snapshot, step);
+            if (stepRowCount > rowCount) {
+                longCount = count;
+            } else if (stepRowCount >= rowCount / GROWTH_FACTOR || step.equals(times)) {
                 return step;
+            } else {
+                shortCount = count;
             }
+        }
+        return selectMinutes.apply(longCount);
+    }
+
+    private static long estimateRowCount(ArchiveSnapshot snapshot, TimeRanges times) {
+        try {
+            return ArchivedTimes.planFiles(snapshot, times).estimateRowCount();
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+            return Long.MAX_VALUE;
         }
     }
 

@@ -34,43 +34,28 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Computes the cells of data files, and merges cells. A method throws SQLSTATE 53200 if a table of cells exceeds {@code maxBytes}. */
+/** Computes the cells of data files, with at most {@code maxBytes} for each file. */
 record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
 
     /** The rows at {@code times} to aggregate into the buckets of {@code cells}. */
-    record Target(CellTable cells, TimeRanges times) {}
-
-    CellTable createTable(CellLayout layout, long bucketMicros) {
-        return new CellTable(layout, bucketMicros, maxBytes);
+    record Target(CellTable cells, TimeRanges times) {
+        private void addCells(Batch batch) {
+            synchronized (cells) {
+                cells.addCells(batch);
+            }
+        }
     }
 
     /** Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. */
     void addRows(TableDefinition table, List<ArchiveFile> files, List<Target> targets, int threadCount) {
         TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
         for (List<ArchiveFile> group : Lists.partition(SummaryTimes.selectFiles(files, times), threadCount)) {
-            pool.runJobs(group, file -> aggregateFile(table, file, targets, times), outputs -> {
-                for (int index = 0; index < targets.size(); index++) {
-                    outputs.get(index).forEach(targets.get(index).cells::addCells);
-                }
-            });
+            pool.runJobs(group, file -> aggregateFile(table, file, targets, times));
         }
     }
 
-    /** Passes the cells of {@code file} that are not at {@code droppedTimes}. */
-    void readCells(CellLayout layout, ArchiveFile file, TimeRanges droppedTimes, Consumer<Batch> consumer) {
-        TableDefinition cellTable = layout.createCellTable();
-        reader.readLiveRowsExcept(
-                cellTable,
-                file,
-                IntStream.range(0, cellTable.columns().size()).boxed().toList(),
-                0,
-                droppedTimes::contains,
-                consumer);
-    }
-
-    private List<List<Batch>> aggregateFile(
-            TableDefinition table, ArchiveFile file, List<Target> targets, TimeRanges times) {
+    private ArchiveFile aggregateFile(TableDefinition table, ArchiveFile file, List<Target> targets, TimeRanges times) {
         checkState(file.deletionVector() == null, "file %s of an append-only table has deleted rows", file.path());
         List<Integer> columns = Stream.concat(
                         Stream.of(requireNonNull(table.timeColumn())),
@@ -90,7 +75,10 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
             reader.readRowGroup(table, file, rowGroup, columns)
                     .forEachRemaining(rows -> sinks.forEach(sink -> sink.accept(rows.batch())));
         }
-        return executors.stream().map(FragmentExecutor::finish).toList();
+        for (int index = 0; index < targets.size(); index++) {
+            executors.get(index).finish(Runnable::run).forEach(targets.get(index)::addCells);
+        }
+        return file;
     }
 
     /** Only a file with a day is known to have no NULL time. */
@@ -120,6 +108,7 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                                 IntStream.range(0, columns.size()).boxed().toList())),
                 new FragmentOutput.PartialAggregate(keys, Plans.rewriteCalls(layout.listAggregates(), remap), null),
                 CONTEXT,
-                budget);
+                budget,
+                target::addCells);
     }
 }

@@ -9,11 +9,11 @@ import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.summary.Summary;
-import com.sonmar.archive.summary.SummaryDefinition;
 import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.incremental.summary.CellLayout;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.ArchivedTimes;
@@ -33,7 +33,8 @@ import java.util.stream.Stream;
 
 /** Decides which summary serves each demand of one table. Only {@link #addDemand} is thread-safe. */
 final class SummaryChooser {
-    static final int MAX_SUMMARY_COUNT = 8;
+    /** The summaries of materialized views do not count. */
+    private static final int MAX_SUMMARY_COUNT = 8;
 
     private static final int MAX_DEMAND_COUNT = 256;
     private static final int MAX_UNION_ATTEMPT_COUNT = 16;
@@ -54,8 +55,7 @@ final class SummaryChooser {
 
     private record Shape(SummaryDefinition definition, long maxBucketMicros) {
         boolean isServedBy(Summary summary) {
-            return summary.definition().includes(definition)
-                    && summary.grains().getFirst().bucketMicros() <= maxBucketMicros;
+            return summary.includes(definition, maxBucketMicros);
         }
     }
 
@@ -112,8 +112,8 @@ final class SummaryChooser {
                                     shape.definition.dimensions().size())
                             .thenComparing(Shape::toString));
             TimeRanges times = requireNonNull(unserved.remove(widest));
-            Optional<Summary> summary = index.summaries().size() < MAX_SUMMARY_COUNT
-                            || findIdleSummary(index).isPresent()
+            Optional<Summary> summary = hasRoom(index.summaries())
+                            || findIdleSummary(index.summaries()).isPresent()
                     ? defineSummary(snapshot, index, widest, times, unserved.keySet())
                     : Optional.empty();
             if (summary.isPresent()) {
@@ -124,9 +124,14 @@ final class SummaryChooser {
         return Optional.empty();
     }
 
-    Optional<Summary> findIdleSummary(SummaryIndex index) {
+    static boolean hasRoom(List<Summary> summaries) {
+        return summaries.stream().filter(summary -> !summary.declared()).count() < MAX_SUMMARY_COUNT;
+    }
+
+    Optional<Summary> findIdleSummary(List<Summary> summaries) {
         Instant now = Instant.now();
-        return index.summaries().stream()
+        return summaries.stream()
+                .filter(summary -> !summary.declared())
                 .filter(summary -> lastDemandTimes
                         .computeIfAbsent(summary.definition(), _ -> now)
                         .isBefore(now.minus(IDLE_TIMEOUT)))
@@ -165,19 +170,16 @@ final class SummaryChooser {
                     definition = union;
                 }
             }
-            return Optional.of(new Summary(
-                    definition,
-                    List.of(),
-                    SummaryTimes.BUCKET_LENGTHS.stream()
-                            .filter(length -> length >= bucketMicros)
-                            .map(length -> new Summary.Grain(length, List.of()))
-                            .toList()));
+            return Optional.of(Summary.createEmpty(
+                    definition, false, SummaryTimes.BUCKET_LENGTHS.stream().filter(length -> length >= bucketMicros)));
         }
         return Optional.empty();
     }
 
     private boolean hasFewCells(CellLayout layout, long bucketMicros, List<ArchiveFile> sample) {
-        CellTable cells = aggregator.createTable(layout, bucketMicros);
+        CellTable cells = new CellTable(layout, bucketMicros, aggregator.maxBytes(), _ -> {
+            throw SqlState.OUT_OF_MEMORY.toException("the cells of the sample exceed %d bytes", aggregator.maxBytes());
+        });
         try {
             aggregator.addRows(
                     layout.table(), sample, List.of(new CellAggregator.Target(cells, SummaryTimes.SUPPORTED)), 1);

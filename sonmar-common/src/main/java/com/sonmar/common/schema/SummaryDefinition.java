@@ -1,8 +1,6 @@
-package com.sonmar.archive.summary;
+package com.sonmar.common.schema;
 
 import com.google.common.collect.Iterables;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.TableDefinition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,0 +1,243 @@
+package com.sonmar.testing.refresh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Sets;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.RestoreSteps;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A materialized view is answered from its summary, and equals a scan at the same cut. Queries demand no summary here. */
+class MaterializedViewTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String CREATE_DAILY = """
+            CREATE MATERIALIZED VIEW daily AS
+            SELECT t::date AS day, kind, count(*) AS event_count, sum(amount) AS total, avg(score), max(quantity)
+            FROM events WHERE store <> 1 GROUP BY 1, 2""";
+
+    private static TestCluster cluster;
+    private SqlClient client;
+    private int literalCount;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
+                .putSetting("log.shards", "4")
+                .putSetting("tiering.interval", "1h")
+                .putSetting("cut.retention", "10s")
+                .putSetting("summary.min-rows", "0"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createTable() throws SQLException {
+        client = new SqlClient(cluster.openConnection());
+        cluster.execute(FactRow.writeCreateTable("events", false));
+    }
+
+    @AfterEach
+    void dropTable() throws SQLException {
+        client.close();
+        cluster.execute("DROP TABLE events CASCADE");
+    }
+
+    @Test
+    void viewIsFreshAndOtherQueriesUseItsSummary() throws SQLException {
+        cluster.execute(writeInsert(0, 50_000), "CALL sonmar.tier('events')", CREATE_DAILY);
+        checkView();
+        cluster.execute(writeInsert(100, 200), "CALL sonmar.tier('events')", writeInsert(49_000, 51_000));
+        checkView();
+        checkQuery("SELECT store, avg(amount) FROM events WHERE t >= '2024-03-10 01:02:03' AND %s GROUP BY 1");
+        assertThat(client.queryRows("SELECT view_names, dimensions, measures, finest_bucket FROM sonmar.summaries"))
+                .containsExactly(List.of(
+                        "{daily}", "{store,kind}", "{count(*),sum(amount),max(quantity),sum(score)}", "01:00:00"));
+
+        cluster.execute("DROP MATERIALIZED VIEW daily");
+        await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .until(() -> client.queryRows("TABLE sonmar.summaries").isEmpty());
+    }
+
+    @Test
+    void viewOutlastsAnEmptyTableATruncateAndRenames() throws SQLException {
+        cluster.execute(CREATE_DAILY);
+        assertThat(client.queryRows("TABLE daily")).isEmpty();
+        cluster.execute(writeInsert(0, 5000), "CALL sonmar.tier('events')");
+        checkView();
+        cluster.execute("TRUNCATE events", writeInsert(7000, 9000), "CALL sonmar.tier('events')");
+        checkView();
+        cluster.execute("ALTER TABLE events RENAME amount TO price", "ALTER TABLE events DROP customer");
+        checkView();
+        client.assertFails("2BP01", "ALTER TABLE events DROP price");
+    }
+
+    @Test
+    void timeFilterAndTimeKeyDetermineTheCoverageAndTheBucket() throws SQLException {
+        cluster.execute(writeInsert(0, 50_000), "CALL sonmar.tier('events')", """
+                CREATE MATERIALIZED VIEW minutely AS SELECT date_trunc('minute', t) AS period, kind, count(*) FROM events
+                WHERE t >= '2024-03-10 05:10+00' GROUP BY 1, 2 HAVING count(*) > 1 ORDER BY 1""");
+        checkQuery("SELECT * FROM minutely WHERE %s");
+        assertThat(client.queryRows("SELECT finest_bucket, covered_from = '2024-03-10 05:00+00' FROM sonmar.summaries"))
+                .containsExactly(List.of("00:01:00", "t"));
+    }
+
+    @Test
+    void statementsAndCatalogsTellItFromAView() throws SQLException {
+        cluster.execute(
+                CREATE_DAILY + " WITH DATA",
+                CREATE_DAILY.replace("VIEW", "VIEW IF NOT EXISTS"),
+                "REFRESH MATERIALIZED VIEW CONCURRENTLY daily",
+                "COMMENT ON MATERIALIZED VIEW daily IS 'totals'",
+                "ALTER MATERIALIZED VIEW daily RENAME TO totals",
+                "CREATE VIEW plain AS TABLE events",
+                "BEGIN; " + CREATE_DAILY + "; ROLLBACK");
+        assertThat(client.queryRows(
+                        "SELECT matviewname, relkind FROM pg_matviews JOIN pg_class ON relname = matviewname"))
+                .containsExactly(List.of("totals", "m"));
+        client.assertFails("42P07", CREATE_DAILY.replace("daily", "totals"));
+        for (String statement : List.of(
+                "DROP VIEW totals",
+                "CREATE OR REPLACE VIEW totals AS SELECT 1",
+                "DROP MATERIALIZED VIEW plain",
+                "REFRESH MATERIALIZED VIEW events")) {
+            client.assertFails("42809", statement);
+        }
+    }
+
+    @Test
+    void queriesThatNoSummaryAnswersAreRefused() throws SQLException {
+        cluster.execute(
+                FactRow.writeCreateTable("keyed", true),
+                "CREATE TABLE timeless (id integer)",
+                "CREATE VIEW plain AS TABLE events");
+        for (String query : List.of(
+                "SELECT 1",
+                "TABLE events",
+                "SELECT count(*) FROM keyed",
+                "SELECT count(*) FROM timeless",
+                "SELECT count(*) FROM plain",
+                "SELECT count(*) FROM events JOIN timeless USING (id)",
+                "SELECT sum(amount * 2) FROM events",
+                "SELECT string_agg(kind, ',') FROM events",
+                "SELECT t, count(*) FROM events GROUP BY 1",
+                "SELECT date_trunc('second', t), count(*) FROM events GROUP BY 1")) {
+            assertThatThrownBy(() -> client.execute("CREATE MATERIALIZED VIEW refused AS " + query))
+                    .as(query)
+                    .hasMessageContaining("cannot materialize view \"refused\"");
+        }
+    }
+
+    @Test
+    void killedTieringNodesLeaveRightAnswers() throws SQLException {
+        cluster.execute(writeInsert(0, 300_000), "CALL sonmar.tier('events')", CREATE_DAILY);
+        for (int crash = 0; crash < 3; crash++) {
+            cluster.getProcesses().killNode("tiering-1");
+            try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+                checker.checkRefresh(addNewLiteral("SELECT * FROM daily WHERE %s"));
+            }
+            cluster.getProcesses().startNode("tiering-1");
+            for (int round = 0; round < 5; round++) {
+                cluster.execute(writeInsert(round * 1000, round * 1000 + 500), "CALL sonmar.tier('events')");
+            }
+            cluster.execute("CALL sonmar.compact('events')", "CALL sonmar.expire('events')");
+        }
+        checkView();
+    }
+
+    @Test
+    void lostCellFilesCostOnlyTime() throws Exception {
+        cluster.execute(writeInsert(0, 5000), "CALL sonmar.tier('events')");
+        Set<Path> dataFiles = listParquetFiles();
+        cluster.execute(CREATE_DAILY);
+        waitForBackfill();
+        Set<Path> cellFiles = Sets.difference(listParquetFiles(), dataFiles);
+        assertThat(cellFiles).isNotEmpty();
+        for (Path file : cellFiles) {
+            Files.delete(file);
+        }
+        try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+            await().atMost(TIMEOUT)
+                    .pollInSameThread()
+                    .untilAsserted(
+                            () -> assertThat(checker.explainRefresh(addNewLiteral("SELECT * FROM daily WHERE %s")))
+                                    .contains("a summary"));
+        }
+        checkView();
+    }
+
+    @Test
+    void restoreKeepsTheViewAndItsCells() throws SQLException {
+        cluster.execute(writeInsert(0, 5000), "CALL sonmar.tier('events')", CREATE_DAILY);
+        waitForBackfill();
+        cluster.execute("CALL sonmar.pause_tiering('events')", writeInsert(0, 100), "CALL sonmar.backup()");
+        client.close();
+        RestoreSteps steps = new RestoreSteps(cluster);
+        steps.replaceMetadata();
+        assertThat(steps.runRestore("--allow-data-loss")).contains("Restored");
+        steps.startRemainingNodes();
+        client = new SqlClient(cluster.openConnection());
+
+        checkView();
+        cluster.execute("CALL sonmar.resume_tiering('events')", "CALL sonmar.tier('events')");
+        checkView();
+    }
+
+    private void checkView() throws SQLException {
+        checkQuery("SELECT * FROM daily WHERE %s");
+    }
+
+    private void checkQuery(String query) throws SQLException {
+        waitForBackfill();
+        try (RefreshChecker checker = new RefreshChecker(cluster, "America/New_York")) {
+            assertThat(checker.explainRefresh(addNewLiteral(query))).contains("a summary");
+            assertThat(checker.checkRefresh(addNewLiteral(query)).rows()).isNotEmpty();
+        }
+    }
+
+    private void waitForBackfill() {
+        await().atMost(TIMEOUT)
+                .pollInSameThread()
+                .untilAsserted(
+                        () -> assertThat(client.queryRows("SELECT backfilling, cell_count > 0 FROM sonmar.summaries"))
+                                .containsExactly(List.of("f", "t")));
+    }
+
+    /** Fills in a condition that every row passes and that no cached state has. */
+    private String addNewLiteral(String query) {
+        return query.formatted("coalesce(kind, '') <> 'unused" + literalCount++ + "'");
+    }
+
+    private static Set<Path> listParquetFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.getDirectory().resolve("data"))) {
+            return files.filter(file -> file.toString().endsWith(".parquet")).collect(Collectors.toSet());
+        }
+    }
+
+    private static String writeInsert(int firstId, int lastId) {
+        return """
+                INSERT INTO events SELECT i, CASE WHEN i %% 101 > 0 THEN timestamptz '2024-03-09 19:00+00' + i * interval '5 seconds' END,
+                  nullif(i %% 4, 3), 'kind' || nullif(i / 7 %% 3, 2), i %% 10000, nullif(i %% 97, 0) + 0.25, 1 + i / 50 %% 4, 1.1::float8 * (i %% 7)
+                FROM generate_series(%d, %d) i""".formatted(firstId, lastId);
+    }
+}

@@ -1,0 +1,102 @@
+package com.sonmar.tiering.summary;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.FileBatch;
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.summary.CellLayout;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites cell files of any size, in order of time, so that only a few buckets are in memory at once. */
+record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter> writerFactory, long maxBytes) {
+    /** A table of about this size stays in the processor's cache. */
+    private static final int FLUSHED_CELL_COUNT = 1 << 14;
+
+    /** Returns new files with the states of {@code files}, except for those at {@code droppedTimes}. */
+    List<ArchiveFile> mergeFiles(
+            CellLayout layout, long bucketMicros, List<ArchiveFile> files, TimeRanges droppedTimes) {
+        TableDefinition cellTable = layout.createCellTable();
+        DataFileWriter writer = writerFactory.apply(cellTable);
+        CellTable cells = new CellTable(layout, bucketMicros, maxBytes, full -> full.appendCells(writer));
+        Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.nextTime));
+        files.forEach(file -> cursors.add(new Cursor(reader, cellTable, file)));
+        long time = Long.MIN_VALUE;
+        while (cursors.poll() instanceof Cursor cursor) {
+            Futures.checkInterrupted();
+            if (cursor.nextTime != time && cells.getCellCount() >= FLUSHED_CELL_COUNT) {
+                cells.flushCells();
+            }
+            time = cursor.nextTime;
+            if (cursor.readBucket() instanceof Batch bucket && !droppedTimes.contains(time)) {
+                cells.addCells(bucket);
+            }
+            if (cursor.findNextTime()) {
+                cursors.add(cursor);
+            }
+        }
+        cells.flushCells();
+        return Transforms.mapList(writer.finishFiles(), WrittenFile::file);
+    }
+
+    /** Reads a file, which is sorted by time, one row group at a time and from its first use on. */
+    private static final class Cursor {
+        private final Supplier<Iterator<FileBatch>> batches;
+        private @Nullable Batch batch;
+        private int nextRow;
+        private long nextTime;
+
+        Cursor(ArchiveReader reader, TableDefinition cellTable, ArchiveFile file) {
+            List<Integer> columns =
+                    IntStream.range(0, cellTable.columns().size()).boxed().toList();
+            batches = Suppliers.memoize(() -> Iterators.concat(Iterators.transform(
+                    reader.listRowGroups(cellTable, file, ScanBounds.ALL).iterator(),
+                    rowGroup -> reader.readRowGroup(cellTable, file, rowGroup, columns))));
+            nextTime = file.sortRange().min();
+        }
+
+        /** Returns the cells of the current batch that are at {@link #nextTime}; null before the first batch. */
+        @Nullable
+        Batch readBucket() {
+            if (batch == null) {
+                return null;
+            }
+            long[] times = ((LongVector) batch.getColumn(0)).values();
+            int firstRow = nextRow;
+            while (nextRow < batch.rowCount() && times[nextRow] == nextTime) {
+                nextRow++;
+            }
+            return batch.select(IntStream.range(firstRow, nextRow).toArray(), nextRow - firstRow);
+        }
+
+        /** Returns false at the end of the file. */
+        boolean findNextTime() {
+            if (batch == null || nextRow == batch.rowCount()) {
+                if (!batches.get().hasNext()) {
+                    return false;
+                }
+                batch = batches.get().next().batch();
+                nextRow = 0;
+            }
+            nextTime = ((LongVector) batch.getColumn(0)).values()[nextRow];
+            return true;
+        }
+    }
+}

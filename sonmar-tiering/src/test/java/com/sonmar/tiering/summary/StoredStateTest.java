@@ -1,0 +1,83 @@
+package com.sonmar.tiering.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
+import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.AggregateResolver;
+import com.sonmar.execution.aggregate.StateRollup;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.functions.expression.Expression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Cell files outlive a release, so a state may change only together with {@link SummaryIndex#STATE_VERSION}. */
+class StoredStateTest {
+    private static final Map<DataType, List<Object>> VALUES = ImmutableMap.of(
+            DataType.INTEGER, List.of(7L, -2L),
+            DataType.BIGINT, List.of(Long.MAX_VALUE, Long.MAX_VALUE - 1),
+            DataType.DOUBLE, List.of(0.1, -1e100),
+            DataType.NUMERIC, List.of(new BigDecimal("1.50"), new BigDecimal("1e30").setScale(0)));
+
+    @Test
+    void statesHaveTheEncodingOfTheirVersion() {
+        List<String> states = new ArrayList<>();
+        VALUES.forEach((type, values) -> List.of("count", "sum", "min", "max")
+                .forEach(function -> states.add(formatState(function, type, values))));
+        assertThat(SummaryIndex.STATE_VERSION + "\n" + String.join("\n", states) + "\n")
+                .isEqualTo("""
+                2
+                count(integer): bigint 2
+                sum(integer): bigint 2, bigint 5, bigint 0
+                min(integer): integer -2
+                max(integer): integer 7
+                count(bigint): bigint 2
+                sum(bigint): bigint 2, bigint -3, bigint 1
+                min(bigint): bigint 9223372036854775806
+                max(bigint): bigint 9223372036854775807
+                count(double precision): bigint 2
+                sum(double precision): bytea 000000000000000200000000000000000000000000000000fffe000d0000000099999a0\
+                0000000001999999900000000000000000000000000000000000000000000000000000000000000000000000000000000000\
+                00000000000000000000000000000000000000000000000000000830000000000000052da6b3cffffffffffffedb60000000\
+                0
+                min(double precision): double precision -1.0E100
+                max(double precision): double precision 0.1
+                count(numeric): bigint 2
+                sum(numeric): bigint 2, numeric 1000000000000000000000000000001.50
+                min(numeric): numeric 1.50
+                max(numeric): numeric 1000000000000000000000000000000
+                """);
+    }
+
+    private static String formatState(String function, DataType type, List<Object> values) {
+        AggregateCall call = new AggregateCall(
+                function,
+                List.of(new Expression.ColumnReference(0, type)),
+                false,
+                null,
+                AggregateResolver.resolve(function, List.of(type)).resultType());
+        VectorBuilder builder = new VectorBuilder(type, values.size());
+        values.forEach(builder::appendObject);
+        Batch states = new StateRollup(List.of(), List.of(call), BitSet.valueOf(new long[] {1}))
+                .computeStates(Batch.of(builder.build()));
+        return Streams.zip(
+                        StateRollup.getStateTypes(call).stream(),
+                        states.columns().stream(),
+                        (stateType, column) -> stateType + " "
+                                + (column.getObject(0) instanceof ByteString bytes
+                                        ? HexFormat.of().formatHex(bytes.bytes())
+                                        : column.getObject(0)))
+                .collect(Collectors.joining(", ", function + "(" + type + "): ", ""));
+    }
+}

@@ -1,0 +1,184 @@
+package com.sonmar.tiering.summary;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.LogCoverage;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.DeclaredSummary;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
+import com.sonmar.tiering.TieringFixture;
+import com.sonmar.tiering.WriterPool;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Runs a table's commits and its {@link SummaryMaintainer} on the calling thread, so that a test decides their order. */
+final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseable {
+    final TieringFixture cluster;
+    final Archive archive;
+    final ArchiveReader reader;
+    final List<DeclaredSummary> declarations = new ArrayList<>();
+
+    /** The entry after each commit. */
+    final List<TableEntry> history = new ArrayList<>();
+
+    /** Runs when the maintainer asks for the head, which it does after a step's scan and before its commit. */
+    Runnable beforeCommit = () -> {};
+
+    private final TableDefinition table;
+    private final SummaryLimits limits;
+    private final WriterPool pool = new WriterPool(2);
+    private final ObjectLocations locations;
+    private final ArchiveCommitter committer;
+    private SummaryMaintainer maintainer;
+
+    SummaryFixture(Path directory, List<Column> columns, SummaryLimits limits) {
+        this.limits = limits;
+        cluster = new TieringFixture(directory, Map.of());
+        cluster.stopNode("tiering-1");
+        archive = cluster.archive;
+        reader = new ArchiveReader(cluster.store, 0);
+        table = cluster.createTable(columns, List.of(), 0);
+        TaskLease lease = cluster.metadata.getTaskLeases().tryAcquire("test").orElseThrow();
+        locations = new ObjectLocations(cluster.getTableLocation(table), lease.getId());
+        committer = new ArchiveCommitter(archive, cluster.metadata.getCatalogStore(), lease, locations);
+        restartMaintainer();
+    }
+
+    void restartMaintainer() {
+        maintainer = new SummaryMaintainer(archive, reader, pool, committer, locations, this, limits);
+    }
+
+    SummaryMaintainer getMaintainer() {
+        return maintainer;
+    }
+
+    /** Declares a summary of all times with the count of rows and the sums of {@code summedColumns}. */
+    void declareSummary(long maxBucketMicros, List<Integer> dimensions, List<Integer> summedColumns) {
+        Function<Integer, SummaryDefinition.Field> getField =
+                column -> SummaryDefinition.Field.of(table.columns().get(column));
+        SummaryDefinition definition = SummaryDefinition.create(
+                dimensions.stream().map(getField),
+                Stream.concat(
+                        Stream.of(new SummaryDefinition.Measure("count", null)),
+                        summedColumns.stream()
+                                .map(column -> new SummaryDefinition.Measure("sum", getField.apply(column)))));
+        declarations.add(new DeclaredSummary(table.id(), definition, TimeRanges.NULL_TIME, maxBucketMicros));
+    }
+
+    SummaryIndex loadIndex() {
+        return archive.loadSummaries(getCachedHead());
+    }
+
+    List<WrittenFile> writeRows(List<Batch> batches) {
+        DataFileWriter writer = new DataFileWriter(cluster.store, locations, table, ArchiveFile.ANY_SHARD, 1 << 28);
+        for (Batch rows : batches) {
+            Vector zeros = LongVector.of(new long[rows.rowCount()]);
+            writer.appendRows(Batches.appendColumns(rows, Batch.of(zeros, zeros, zeros)));
+        }
+        return writer.finishFiles();
+    }
+
+    SnapshotChange.Tiering createRound(List<WrittenFile> files) {
+        LogCoverage start = archive.loadCoverage(getCachedHead());
+        LogCoverage end =
+                new LogCoverage(Transforms.mapList(start.positions(), position -> position + 1), start.offsets());
+        return new SnapshotChange.Tiering(start, end, files, Map.of());
+    }
+
+    void tierRows(Batch rows) {
+        commitChange(maintainer.summarizeRound(getCachedHead(), createRound(writeRows(List.of(rows)))));
+    }
+
+    void importRows(Batch rows) {
+        commitChange(new SnapshotChange.Import(List.of(), writeRows(List.of(rows))));
+    }
+
+    /** Rewrites the files that have a time before {@code firstTime} without those rows. */
+    void removeRowsBefore(long firstTime) {
+        List<ArchiveFile> files = cluster.listFiles(getCachedHead()).stream()
+                .filter(file -> file.sortRange().min() < firstTime)
+                .toList();
+        commitChange(new SnapshotChange.Retention(files, copyRows(files, time -> time < firstTime), firstTime));
+    }
+
+    void compactRows() {
+        List<ArchiveFile> files = cluster.listFiles(getCachedHead());
+        commitChange(new SnapshotChange.Compaction(files, copyRows(files, _ -> false)));
+    }
+
+    void commitChange(SnapshotChange change) {
+        commitChange(getCachedHead(), change);
+    }
+
+    void commitChange(TableEntry base, SnapshotChange change) {
+        history.add(committer.commitChange(base, change).getTable(table.id()));
+    }
+
+    List<ArchiveFile> listCellFiles(Summary.Grain grain) {
+        return Stream.concat(grain.files().stream(), archive.getSummaryStore().loadFiles(grain.pages()).stream())
+                .toList();
+    }
+
+    @Override
+    public TableEntry getCachedHead() {
+        return cluster.readHead(table);
+    }
+
+    @Override
+    public List<DeclaredSummary> listDeclarations() {
+        return declarations;
+    }
+
+    @Override
+    public <T> T runBesideRounds(Function<TableEntry, T> step) {
+        return step.apply(getCachedHead());
+    }
+
+    @Override
+    public <T> T runOnHead(Function<TableEntry, T> step) {
+        beforeCommit.run();
+        TableEntry head = getCachedHead();
+        T result = step.apply(head);
+        if (!getCachedHead().equals(head)) {
+            history.add(getCachedHead());
+        }
+        return result;
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+        cluster.close();
+    }
+
+    private List<WrittenFile> copyRows(List<ArchiveFile> files, LongPredicate isDropped) {
+        List<Integer> columns =
+                IntStream.range(0, table.columns().size()).boxed().toList();
+        List<Batch> batches = new ArrayList<>();
+        files.forEach(file -> reader.readLiveRowsExcept(table, file, columns, 0, isDropped, batches::add));
+        return writeRows(batches);
+    }
+}
