@@ -63,7 +63,7 @@ final class SegmentFile {
         }
     }
 
-    /** Returns the CRC-32C of the new file, which is not synced. */
+    /** Returns the CRC-32C of the new file. */
     static int writeSegments(Path path, List<Segment> segments) throws IOException {
         CRC32C checksum = new CRC32C();
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
@@ -78,6 +78,8 @@ final class SegmentFile {
                     }
                 }
             }
+            // The kernel would write gigabytes back at once, and delay the syncs of a log node on the same disk.
+            file.force(false);
         }
         return (int) checksum.getValue();
     }

@@ -42,10 +42,10 @@ final class StoreFiles {
     /** Smaller segments are soon merged with later rows, so each round writes all of them again, into shared files. */
     private static final int MIN_OWN_FILE_BYTES = 256 << 10;
 
-    private static final int SHARED_FILE_BYTES = 64 << 20;
+    private static final int SHARED_FILE_BYTES = 4 << 20;
 
     /** The log may share the disk. A store's first rounds therefore save only a part of it. */
-    private static final long MAX_BYTES_PER_SECOND = 96 << 20;
+    private static final long MAX_BYTES_PER_SECOND = 32 << 20;
 
     private static final long MAX_ROUND_BYTES = 10 * MAX_BYTES_PER_SECOND;
     private static final int MAX_CONCURRENT_READ_COUNT = 8;
