@@ -129,10 +129,10 @@ public final class ClickHouseTarget implements Target, AutoCloseable {
                         writers.runStatement("OPTIMIZE TABLE " + table + (table.equals("events") ? "" : " FINAL")));
     }
 
-    /** Returns once the rows are buffered; queries see them within about a second. */
+    /** The action returns once the rows are buffered; queries see them within about a second. */
     @Override
-    public void writeRows(Rows rows, String requestId) {
-        requireNonNull(buffers.get(rows.getTable())).addRows(rows, encoder);
+    public Runnable prepareWrite(Rows rows, String requestId) {
+        return () -> requireNonNull(buffers.get(rows.getTable())).addRows(rows, encoder);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /**
  * Sends both tables' changes on a fixed schedule. A producer has one request in flight, which keeps each bucket in index
  * order, and puts all that is due into the next one. Latency is counted per tick, from the time that the tick was due.
+ * A request is built before that time, unless the previous one is acknowledged too late.
  */
 public final class LiveIngest implements AutoCloseable {
     private static final long TICK_MICROS = 25_000;
@@ -191,15 +192,20 @@ public final class LiveIngest implements AutoCloseable {
             long maxTickCount = Math.max(1, (long) (MAX_REQUEST_ROWS * producerCount / getRowsPerTick()));
             while (!threads.isShutdown()) {
                 long startTick = acknowledgedTick;
-                Micros.sleepUntil(Math.max(
-                        getDueTime(startTick), launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
-                long endTick = startTick
-                        + Math.clamp((Micros.readClock() - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
+                long sendMicros = Math.max(
+                        Micros.readClock(),
+                        Math.max(
+                                getDueTime(startTick),
+                                launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
+                long endTick =
+                        startTick + Math.clamp((sendMicros - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
                 Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
+                Runnable write = target.prepareWrite(
+                        rows, stream.getTable().getSqlName() + "-" + launchMicros + "-" + number + "-" + startTick);
+                Micros.sleepUntil(sendMicros);
                 sentTick = Math.max(initialSentTick, endTick);
                 if (rows.getRowCount() > 0) {
-                    writeWithRetry(
-                            rows, stream.getTable().getSqlName() + "-" + launchMicros + "-" + number + "-" + startTick);
+                    writeWithRetry(write);
                     recordLatencies(startTick, endTick);
                 }
                 acknowledgedTick = endTick;
@@ -217,10 +223,10 @@ public final class LiveIngest implements AutoCloseable {
             }
         }
 
-        private void writeWithRetry(Rows rows, String requestId) {
+        private void writeWithRetry(Runnable write) {
             while (true) {
                 try {
-                    target.writeRows(rows, requestId);
+                    write.run();
                     return;
                 } catch (RuntimeException e) {
                     if (threads.isShutdown()) {

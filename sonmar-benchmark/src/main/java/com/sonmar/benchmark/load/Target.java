@@ -22,8 +22,8 @@ public interface Target {
     /** Creates the tables and loads the history. */
     void loadHistory(Dataset dataset);
 
-    /** Returns when the rows are acknowledged. A retry with the same {@code requestId} is applied once. */
-    void writeRows(Rows rows, String requestId);
+    /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. Its retries are applied once. */
+    Runnable prepareWrite(Rows rows, String requestId);
 
     /** Returns whether {@link Session#readLastCut} works, without which answers cannot be checked under load. */
     default boolean hasCuts() {

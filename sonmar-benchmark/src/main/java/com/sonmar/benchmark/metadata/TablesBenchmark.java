@@ -147,7 +147,7 @@ public final class TablesBenchmark {
         for (int row = 0; row < rowCount; row++) {
             Retail.appendEvent(rows, options.seed, request * rowCount + row, dueMicros);
         }
-        target.writeRows(rows, "request-" + request);
+        target.prepareWrite(rows, "request-" + request).run();
         long minRowCount = acknowledgedRequestCount.incrementAndGet() * rowCount;
         long acknowledgedMicros = Micros.readClock();
         writes.recordLatency(acknowledgedMicros - dueMicros);

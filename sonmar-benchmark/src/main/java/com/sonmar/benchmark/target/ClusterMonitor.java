@@ -77,18 +77,19 @@ public final class ClusterMonitor implements AutoCloseable {
     /** Prints the usage. Call it after {@link #close}, while the cluster still runs. */
     public void printReport(Console console) {
         console.printLine(
-                "%-16s %9s %7s %9s %17s %11s",
-                "role", "processes", "exited", "CPU cores", "peak resident MiB", "disk wait s");
+                "%-16s %9s %7s %9s %17s %11s %13s",
+                "role", "processes", "exited", "CPU cores", "peak resident MiB", "disk wait s", "written MiB/s");
         usageByRole.forEach((role, usage) -> {
             RoleUsage.Summary summary = usage.getSummary();
             console.printLine(
-                    "%-16s %9d %7d %9.2f %,17d %11.1f",
+                    "%-16s %9d %7d %9.2f %,17d %11.1f %13.1f",
                     role,
                     summary.processCount(),
                     summary.exitedCount(),
                     summary.coreCount(),
                     summary.maxResidentKibibytes() / 1024,
-                    summary.waitingThreadCount() * interval.getSeconds());
+                    summary.waitingThreadCount() * interval.getSeconds(),
+                    summary.writtenBytes() / MEBIBYTE / interval.getSeconds());
         });
         if (ioStallMicros.getMax() > 0) {
             console.printLine(

@@ -52,9 +52,10 @@ public final class LoadBalancer implements Target, AutoCloseable {
     }
 
     @Override
-    public void writeRows(Rows rows, String requestId) {
-        routeRequest(target -> {
-            target.writeRows(rows, requestId);
+    public Runnable prepareWrite(Rows rows, String requestId) {
+        byte[] body = ArrowEncoder.encodeRows(rows);
+        return () -> routeRequest(target -> {
+            target.postArrow(rows.getTable().getSqlName(), body, requestId);
             return requestId;
         });
     }

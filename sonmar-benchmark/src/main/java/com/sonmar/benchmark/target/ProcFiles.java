@@ -13,11 +13,17 @@ import java.util.stream.Stream;
 final class ProcFiles {
     private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
     private static final Pattern STALL_TIME = Pattern.compile("some .* total=(\\d+)");
+    private static final Pattern WRITTEN_BYTES = Pattern.compile("\nwrite_bytes: (\\d+)");
 
     private ProcFiles() {}
 
     static long readResidentKibibytes(ProcessHandle process) {
         return readNumber(getDirectory(process).resolve("status"), RESIDENT_SIZE);
+    }
+
+    /** Returns the size of the file pages that the process has modified, whether or not they have reached the disk. */
+    static long readWrittenBytes(ProcessHandle process) {
+        return readNumber(getDirectory(process).resolve("io"), WRITTEN_BYTES);
     }
 
     /** Returns the time since boot in which at least one thread of the machine waited for a disk. */

@@ -4,6 +4,7 @@ import com.sonmar.benchmark.data.Micros;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RoleUsage {
     private final Supplier<List<ProcessHandle>> runningProcesses;
     private final Map<ProcessHandle, Duration> cpuTimes = new HashMap<>();
+    private final Map<ProcessHandle, LongSummaryStatistics> writtenBytes = new HashMap<>();
     private @Nullable CpuSample firstSample;
     private @Nullable CpuSample lastSample;
     private long sampleCount;
@@ -26,7 +28,8 @@ final class RoleUsage {
             long exitedCount,
             double coreCount,
             double waitingThreadCount,
-            long maxResidentKibibytes) {}
+            long maxResidentKibibytes,
+            long writtenBytes) {}
 
     RoleUsage(Supplier<List<ProcessHandle>> runningProcesses) {
         this.runningProcesses = runningProcesses;
@@ -46,6 +49,14 @@ final class RoleUsage {
             firstSample = lastSample;
         }
         List<ProcessHandle> processes = runningProcesses.get();
+        for (ProcessHandle process : processes) {
+            long byteCount = ProcFiles.readWrittenBytes(process);
+            if (process.isAlive()) {
+                writtenBytes
+                        .computeIfAbsent(process, _ -> new LongSummaryStatistics())
+                        .accept(byteCount);
+            }
+        }
         sampleCount++;
         waitingThreadSum +=
                 processes.stream().mapToLong(ProcFiles::countDiskWaitThreads).sum();
@@ -64,6 +75,9 @@ final class RoleUsage {
                 cpuTimes.keySet().stream().filter(process -> !process.isAlive()).count(),
                 coreCount,
                 (double) waitingThreadSum / sampleCount,
-                maxResidentKibibytes);
+                maxResidentKibibytes,
+                writtenBytes.values().stream()
+                        .mapToLong(samples -> samples.getMax() - samples.getMin())
+                        .sum());
     }
 }

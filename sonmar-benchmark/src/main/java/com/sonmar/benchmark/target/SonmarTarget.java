@@ -155,12 +155,12 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     @Override
-    public void writeRows(Rows rows, String requestId) {
-        writeRows(rows.getTable().getSqlName(), rows, requestId);
+    public Runnable prepareWrite(Rows rows, String requestId) {
+        return prepareWrite(rows, WriteFormat.ARROW, requestId);
     }
 
     public void writeRows(String tableName, Rows rows, String requestId) {
-        postEvents(tableName, ARROW_CONTENT_TYPE, ArrowEncoder.encodeRows(rows), requestId);
+        postArrow(tableName, ArrowEncoder.encodeRows(rows), requestId);
     }
 
     /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. */
@@ -169,7 +169,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
         return switch (format) {
             case ARROW -> {
                 byte[] body = ArrowEncoder.encodeRows(rows);
-                yield () -> postEvents(table.getSqlName(), ARROW_CONTENT_TYPE, body, requestId);
+                yield () -> postArrow(table.getSqlName(), body, requestId);
             }
             case JSON -> {
                 byte[] body = TextEncoder.encodeJsonLines(rows);
@@ -199,7 +199,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     /** Encodes {@code rows} once, and returns the action that appends them to {@code tableName} under a given request ID. */
     public Consumer<String> prepareRepeatedWrite(String tableName, Rows rows) {
         byte[] body = ArrowEncoder.encodeRows(rows);
-        return requestId -> postEvents(tableName, ARROW_CONTENT_TYPE, body, requestId);
+        return requestId -> postArrow(tableName, body, requestId);
     }
 
     /** Gives the pool the connections of {@code factor} times as many clients. */
@@ -296,6 +296,10 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private HttpRequest.Builder createGatewayRequest(String path) {
         GatewayAddress gateway = selectGateway();
         return access.createRequest(gateway.host() + ":" + gateway.httpPort() + path);
+    }
+
+    void postArrow(String tableName, byte[] body, String requestId) {
+        postEvents(tableName, ARROW_CONTENT_TYPE, body, requestId);
     }
 
     private void postEvents(String tableName, String contentType, byte[] body, String requestId) {
