@@ -68,3 +68,9 @@ A model that did not write the change read it, and judged it as strict as before
 ## `ChaosTest` on an overloaded machine
 
 At 3b55c64e it broke three progress limits and no safety check, while over ten other clusters and two builds shared its 32 cores. Its cluster needed over two minutes before the first fault. The test is unchanged.
+
+## A killed worker kept its port
+
+`RowShapeTest` failed once when it restarted its cluster: the worker's port was in use. A killed process loses its command line first, and its sockets only after its memory is unmapped.
+The launcher took the missing command line for the exit, and allowed 4 s more for the ports. That a worker with mapped segment files needed longer is the probable cause; the run left no evidence.
+The launcher now waits for the ports for as long as the pid exists without a command line, up to two minutes.

@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration NODE_READY_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final ClusterDirectory directory;
@@ -267,13 +267,14 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
-    /** Waits briefly for the node's ports, which the kernel releases last when a process ends. */
+    /** Waits for the ports of a node that is exiting, which the kernel releases last. */
     private OptionalInt findBusyPort(NodeSpec node) {
         long deadline = computeDeadline(PORT_RELEASE_TIMEOUT);
         while (true) {
+            boolean isExiting = getProcess(node).isExiting();
             OptionalInt port =
                     spec.listPorts(node).filter(each -> !PortRange.isFree(each)).findFirst();
-            if (port.isEmpty() || System.nanoTime() - deadline > 0) {
+            if (port.isEmpty() || !isExiting || System.nanoTime() - deadline > 0) {
                 return port;
             }
             Futures.sleep(POLL_INTERVAL);

@@ -122,19 +122,29 @@ final class NodeProcess {
      * file, which rules out a reused pid and a zombie.
      */
     Optional<ProcessHandle> findProcess() {
+        List<String> expectedArguments =
+                List.of("node", "--config", directory.getConfigFile(node).toString());
+        return findProcessByPid()
+                .filter(process -> process.info()
+                        .arguments()
+                        .filter(arguments -> Collections.indexOfSubList(List.of(arguments), expectedArguments) >= 0)
+                        .isPresent());
+    }
+
+    /** Returns whether the process has lost its command line but still exists. It keeps its ports until its memory is unmapped. */
+    boolean isExiting() {
+        return findProcessByPid()
+                .filter(process -> process.info().arguments().isEmpty())
+                .isPresent();
+    }
+
+    private Optional<ProcessHandle> findProcessByPid() {
         Path pidFile = directory.getPidFile(node);
         if (!Files.exists(pidFile)) {
             return Optional.empty();
         }
         String pid = ClusterDirectory.accessFiles(pidFile, () -> Files.readString(pidFile));
-        List<String> expectedArguments =
-                List.of("node", "--config", directory.getConfigFile(node).toString());
-        return Optional.ofNullable(Longs.tryParse(pid.strip()))
-                .flatMap(ProcessHandle::of)
-                .filter(process -> process.info()
-                        .arguments()
-                        .filter(arguments -> Collections.indexOfSubList(List.of(arguments), expectedArguments) >= 0)
-                        .isPresent());
+        return Optional.ofNullable(Longs.tryParse(pid.strip())).flatMap(ProcessHandle::of);
     }
 
     /** Returns whether the process ended before {@code deadlineNanos} of {@link System#nanoTime}. */

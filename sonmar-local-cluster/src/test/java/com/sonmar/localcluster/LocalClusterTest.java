@@ -3,6 +3,7 @@ package com.sonmar.localcluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.net.PortRange;
 import com.sonmar.metadata.Role;
 import java.io.IOException;
@@ -11,8 +12,12 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +80,33 @@ class LocalClusterTest {
             assertThat(foreign.isAlive()).isTrue();
         } finally {
             foreign.destroyForcibly().onExit().join();
+        }
+    }
+
+    /** A zombie stands for a process whose memory is still being unmapped: it has a pid and no command line. */
+    @Test
+    void killWaitsUntilAnExitingProcessReleasesItsPorts() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(path);
+        Process parent = new ProcessBuilder("sh", "-c", "sleep 0.5 & echo $!; exec sleep 600").start();
+        try (PortRange ports = PortRange.reserve()) {
+            ServerSocket occupant = new ServerSocket(ports.getBasePort(), 1, InetAddress.getLoopbackAddress());
+            ClusterSpec spec = ClusterSpec.create(new ClusterOptions().setBasePort(ports.getBasePort()));
+            directory.writeSpec(spec);
+            NodeSpec node = spec.getNode("gateway-1");
+            ClusterDirectory.replaceFile(
+                    directory.getPidFile(node), parent.inputReader().readLine());
+            while (!new NodeProcess(directory, node).isExiting() && parent.isAlive()) {
+                Futures.sleep(Duration.ofMillis(50));
+            }
+
+            CompletableFuture<Void> kill =
+                    CompletableFuture.runAsync(() -> LocalCluster.open(path).killNode("gateway-1"));
+
+            assertThatThrownBy(() -> kill.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            occupant.close();
+            kill.join();
+        } finally {
+            parent.destroyForcibly().onExit().join();
         }
     }
 
