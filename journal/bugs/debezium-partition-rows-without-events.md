@@ -7,6 +7,8 @@
   table's creation, since `ATTACH` updates them all. A rewritten one is harmless if it has a row older than the previous check. A detach and a second attach change the `xmin` in `pg_inherits`.
 - **Rejected:** Comparing the rows' `xmin` with that of the attach, because a transaction with a later ID can load the table first. Comparing all keys, which is exact but reads the whole table.
 - **First attempt:** It examined only partitions that the previous check had seen, and none of a table that had lost all rows. A tester, which is a model, found reloads that it missed, and unlogged tables. Now every rewritten relation needs the proof.
-- **What remains:** A partition that is created and dropped between two checks leaves no catalog row, and one that is truncated in the transaction that created it keeps its file node. Untried: when the statistics of `pg_inherits` count a deletion, look up every key that was written since the previous check.
+- **Second fix:** A partition that is created and dropped between two checks leaves no catalog row, and one that is truncated in the transaction that created it keeps its file node. `NewRowCheck` looks up each written key of a partitioned
+  table once, 1,000 to a query, and counts it as verified only if the stored identity has every partition. An absent key then needs the same proof as one after an emptied snapshot. The verified offsets are in memory, so a task's start looks up all keys.
+  Rejected: looking up keys only when the statistics of `pg_inherits` count a deletion. They lag, are reset by a crash, and do not exist on a standby.
 - **Cost:** Some harmless cases need a reload: an empty table that is attached and written before the next check, `VACUUM FULL` of an empty relation, `pg_repack`, and an `ALTER TABLE` that rewrites a column that is not copied.
-- **Test:** `UpstreamCheckTest.aPartitionThatGainsOrLosesRowsWithoutEventsIsDetected`.
+- **Test:** `UpstreamCheckTest.aPartitionThatGainsOrLosesRowsWithoutEventsIsDetected`, `DebeziumCheckTest.aPartitionThatLosesItsRowsBeforeAnyCheckIsDetected`.

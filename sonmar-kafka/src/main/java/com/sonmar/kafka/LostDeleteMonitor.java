@@ -1,5 +1,6 @@
 package com.sonmar.kafka;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -7,7 +8,9 @@ import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.SourceStoppedException;
 import com.sonmar.kafka.debezium.apply.GenerationScanner;
 import com.sonmar.kafka.debezium.apply.GenerationScanner.StoredRow;
+import com.sonmar.kafka.debezium.check.NewRowCheck;
 import com.sonmar.kafka.debezium.check.SourceKeyProbe;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.metadata.Catalog;
 import java.sql.SQLException;
@@ -22,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops a checked Debezium source whose table keeps rows that were deleted without an event, as before a snapshot of an empty table.
- * Such rows are the least recently written ones of their buckets, so those are looked up in the source table. A delete is lost if the key is
- * absent at an LSN, the connector has confirmed that LSN, the topic is then consumed, and the row is still unchanged.
+ * Such rows are the least recently written ones of their buckets, so those are looked up in the source table, as are those that the
+ * {@link NewRowCheck} of a partitioned table finds. A delete is lost if the key is absent at an LSN, the connector has confirmed that LSN, the topic is then consumed, and the row is still unchanged.
  */
 final class LostDeleteMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LostDeleteMonitor.class);
@@ -48,13 +51,14 @@ final class LostDeleteMonitor {
     private volatile @Nullable String error;
 
     // Only the thread of the current round uses the remaining fields.
-    private Set<StoredRow> oldestRows = Set.of();
+    private final NewRowCheck newRows;
+    private Set<StoredRow> candidateRows = Set.of();
     private @Nullable Map<Integer, Long> scannedOffsets;
     private @Nullable Observation observation;
 
     private int runHash;
 
-    /** Whether {@link #oldestRows} were shown, within the connector's run {@link #runHash}, to be neither stale nor about to change. */
+    /** Whether {@link #candidateRows} were shown, within the connector's run {@link #runHash}, to be neither stale nor about to change. */
     private boolean isVerified;
 
     /** @param endOffsets the topic's ends after the connector had confirmed {@code lsn}; null until then */
@@ -71,6 +75,7 @@ final class LostDeleteMonitor {
         this.options = options;
         scanner = new GenerationScanner(
                 services.cuts(), services.queries(), task.source().tableId());
+        newRows = new NewRowCheck(scanner);
     }
 
     /** Throws if a delete is lost, and starts the next round if it is due. {@code committed} is a progress whose rows the table has. */
@@ -142,22 +147,30 @@ final class LostDeleteMonitor {
             }
         }
         Observation previous = observation;
-        Set<StoredRow> absentRows = probe.findAbsentRows(table, oldestRows);
-        if (absentRows.isEmpty() && !oldestRows.isEmpty() && isVerified) {
+        Set<StoredRow> absentRows = probe.findAbsentRows(table, candidateRows);
+        TableIdentity partitioned =
+                progress.sourceTable() instanceof TableIdentity identity && identity.hasPartitioning()
+                        ? identity
+                        : null;
+        boolean hasNewRows = !progress.offsets().equals(scannedOffsets);
+        boolean hasUnverifiedRows = partitioned != null && (hasNewRows || !newRows.isComplete());
+        if (absentRows.isEmpty() && !candidateRows.isEmpty() && isVerified && !hasUnverifiedRows) {
             error = null;
             return;
         }
         isVerified = false;
         boolean isConsumed =
                 previous != null && previous.endOffsets() != null && progress.coversOffsets(previous.endOffsets());
-        if (isConsumed || !progress.offsets().equals(scannedOffsets)) {
-            oldestRows = scanner.readOldestRows();
+        if (isConsumed || hasNewRows || hasUnverifiedRows) {
+            candidateRows = Sets.union(
+                    scanner.readOldestRows(),
+                    partitioned == null ? Set.of() : newRows.findAbsentRows(probe, table, partitioned));
             scannedOffsets = progress.offsets();
-            absentRows = probe.findAbsentRows(table, oldestRows);
+            absentRows = probe.findAbsentRows(table, candidateRows);
         }
         boolean staysAbsent = previous != null && !Collections.disjoint(absentRows, previous.absentRows());
         boolean isUnchanged =
-                previous != null && oldestRows.equals(previous.rows()) && absentRows.equals(previous.absentRows());
+                previous != null && candidateRows.equals(previous.rows()) && absentRows.equals(previous.absentRows());
         if (isConsumed && staysAbsent) {
             stopReason = "the table has rows that were deleted in the source table without an event";
         } else if (isConsumed && isUnchanged) {
@@ -166,7 +179,7 @@ final class LostDeleteMonitor {
         } else {
             Observation next = previous != null && (staysAbsent || isUnchanged)
                     ? previous
-                    : new Observation(oldestRows, absentRows, probe.readCurrentLsn(), System.nanoTime(), null);
+                    : new Observation(candidateRows, absentRows, probe.readCurrentLsn(), System.nanoTime(), null);
             observation = next.endOffsets() == null && probe.isConfirmed(next.lsn())
                     ? new Observation(
                             next.rows(), next.absentRows(), next.lsn(), next.timeNanos(), readEndOffsets.get())

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
@@ -40,7 +41,7 @@ class DebeziumCheckTest extends KafkaFixture {
     @BeforeAll
     static void startUpstream() throws Exception {
         postgres = PostgresOracle.start();
-        executeUpstream("CREATE PUBLICATION dbz_publication FOR ALL TABLES");
+        executeUpstream("CREATE PUBLICATION dbz_publication FOR ALL TABLES WITH (publish_via_partition_root = true)");
         Files.writeString(secretDirectory.resolve("database"), "database-secret");
         connect = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         connect.createContext("/connectors/shop/config", exchange -> {
@@ -138,6 +139,34 @@ class DebeziumCheckTest extends KafkaFixture {
         confirmLsnsUntil(() -> assertThat(readStatus(name)).isEqualTo("t needs reload"), Duration.ZERO);
         assertThat(queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'"))
                 .contains("without an event");
+    }
+
+    /** The copy has one bucket, whose least recently written key stays in the source table. */
+    @ParameterizedTest
+    @CsvSource({
+        "dropped, DROP TABLE %s_later, needs reload",
+        "detached, ALTER TABLE %1$s DETACH PARTITION %1$s_later, needs reload",
+        "truncated, TRUNCATE %s_later, needs reload",
+        "kept, ANALYZE %s_later, streaming"
+    })
+    void aPartitionThatLosesItsRowsBeforeAnyCheckIsDetected(String name, String removalSql, String expectedState)
+            throws Exception {
+        broker.createTopic(name, 1);
+        executeUpstream("""
+                CREATE TABLE %1$s (id bigint PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE %1$s_first PARTITION OF %1$s FOR VALUES FROM (0) TO (10);
+                INSERT INTO %1$s VALUES (1)""".formatted(name));
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY) WITH (buckets = 1)");
+        createSource(name, ", format = 'debezium', paused = true, " + formatCheckOptions(name));
+        executeUpstream(
+                "CREATE TABLE %1$s_later PARTITION OF %1$s DEFAULT; INSERT INTO %1$s VALUES (30); ".formatted(name)
+                        + removalSql.formatted(name));
+        String create = "{\"op\": \"c\", \"after\": {\"id\": %d}, \"source\": {\"lsn\": %1$d}}";
+        broker.sendValues(name, 0, create.formatted(1), create.formatted(30));
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = false)");
+        waitForRecords(name, 2);
+        confirmLsnsUntil(
+                () -> assertThat(readStatus(name)).isEqualTo("t " + expectedState),
+                Duration.ofSeconds(expectedState.equals("streaming") ? 15 : 0));
     }
 
     @Test

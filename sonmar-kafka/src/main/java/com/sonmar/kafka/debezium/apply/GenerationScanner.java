@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Tells a table's rows from before a snapshot by their {@code _offset}, which each write of a key increases. */
@@ -40,19 +41,27 @@ public record GenerationScanner(CutResolver cuts, QueryRunner queries, long tabl
         scanRows(true, (table, rows) -> {
             for (int row = 0; row < rows.rowCount(); row++) {
                 int bucket = getBucket(rows, row);
-                long offset = getOffset(rows, row);
                 StoredRow oldest = rowsByBucket.get(bucket);
-                if (oldest == null || offset < oldest.offset()) {
-                    List<String> keyTexts = new ArrayList<>();
-                    for (int column : table.primaryKey()) {
-                        keyTexts.add(
-                                format.format(table.getColumnType(column), rows.getColumn(2 + keyTexts.size()), row));
-                    }
-                    rowsByBucket.put(bucket, new StoredRow(bucket, offset, keyTexts));
+                if (oldest == null || getOffset(rows, row) < oldest.offset()) {
+                    rowsByBucket.put(bucket, toStoredRow(table, rows, row, format));
                 }
             }
         });
         return Set.copyOf(rowsByBucket.values());
+    }
+
+    /** Passes on, in lists that are not empty, the rows from {@code bucketStarts} on, and all rows of the other buckets. */
+    public void scanRowsFrom(Map<Integer, Long> bucketStarts, Consumer<List<StoredRow>> action) {
+        TextFormat format = new TextFormat("UTC");
+        scanRows(true, (table, rows) -> {
+            List<StoredRow> selected = IntStream.range(0, rows.rowCount())
+                    .filter(row -> getOffset(rows, row) >= bucketStarts.getOrDefault(getBucket(rows, row), -1L))
+                    .mapToObj(row -> toStoredRow(table, rows, row, format))
+                    .toList();
+            if (!selected.isEmpty()) {
+                action.accept(selected);
+            }
+        });
     }
 
     /** Returns, for each bucket, an {@code _offset} above those of its rows. The list is empty for an empty table. */
@@ -99,6 +108,14 @@ public record GenerationScanner(CutResolver cuts, QueryRunner queries, long tabl
             }
             queries.run(new PlanNode.Scan(table, columns), cut, OPTIONS).forEach(rows -> action.accept(table, rows));
         }
+    }
+
+    private static StoredRow toStoredRow(TableDefinition table, Batch rows, int row, TextFormat format) {
+        List<String> keyTexts = new ArrayList<>();
+        for (int column : table.primaryKey()) {
+            keyTexts.add(format.format(table.getColumnType(column), rows.getColumn(2 + keyTexts.size()), row));
+        }
+        return new StoredRow(getBucket(rows, row), getOffset(rows, row), keyTexts);
     }
 
     private static int getBucket(Batch rows, int row) {

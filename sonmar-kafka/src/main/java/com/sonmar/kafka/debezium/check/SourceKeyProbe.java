@@ -1,7 +1,9 @@
 package com.sonmar.kafka.debezium.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.TypeKind;
@@ -12,9 +14,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,9 +25,19 @@ import java.util.Set;
 public record SourceKeyProbe(Connection connection, String slotName, String tableName) {
     private static final String KEY_QUERY = """
             SELECT format('%I.%I', n.nspname, c.relname) AS table_name, a.attname AS name, quote_ident(a.attname) AS quoted_name,
-              'bytea'::regtype IN (t.oid, t.typbasetype) AS is_bytea
+              'bytea'::regtype IN (t.oid, t.typbasetype) AS is_bytea, format_type(coalesce(nullif(t.typbasetype, 0), t.oid), -1) AS type
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
               JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY (k.conkey) JOIN pg_type t ON t.oid = a.atttypid
+            WHERE n.nspname || '.' || c.relname = ?""";
+
+    /** {@code OFFSET 0} keeps the planner from scanning the table for a join. */
+    private static final String LOOKUP_QUERY =
+            "SELECT row_number FROM unnest(%s) WITH ORDINALITY AS copy (%s, row_number) WHERE NOT EXISTS (SELECT FROM %s AS source WHERE %s OFFSET 0)";
+
+    private static final int LOOKUP_ROW_COUNT = 1000;
+
+    private static final String RELATION_QUERY = """
+            SELECT relid::oid::bigint FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, pg_partition_tree(c.oid)
             WHERE n.nspname || '.' || c.relname = ?""";
 
     private static final String LSN_QUERY =
@@ -41,7 +53,7 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
         String quotedTable = null;
         List<String> quotedColumns = new ArrayList<>();
         List<Integer> keyIndexes = new ArrayList<>();
-        StringBuilder condition = new StringBuilder("true");
+        List<String> conditions = new ArrayList<>();
         try (PreparedStatement query = connection.prepareStatement(KEY_QUERY)) {
             query.setString(1, tableName);
             try (ResultSet keyColumns = query.executeQuery()) {
@@ -52,12 +64,11 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
                     if (events.findColumn(keyColumns.getString("name")) instanceof Column column
                             && table.primaryKey().contains(table.columns().indexOf(column))
                             && (column.type().kind() == TypeKind.BYTEA) == keyColumns.getBoolean("is_bytea")) {
-                        keyIndexes.add(
-                                table.primaryKey().indexOf(table.columns().indexOf(column)));
-                        condition
-                                .append(" AND ")
-                                .append(quotedColumns.getLast())
-                                .append(" = ?");
+                        int keyIndex =
+                                table.primaryKey().indexOf(table.columns().indexOf(column));
+                        keyIndexes.add(keyIndex);
+                        conditions.add("source.%s = copy.key_%d::%s"
+                                .formatted(quotedColumns.getLast(), keyIndex, keyColumns.getString("type")));
                     }
                 }
             }
@@ -76,17 +87,33 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
             }
         }
         Set<StoredRow> absentRows = new HashSet<>();
-        try (PreparedStatement lookup = connection.prepareStatement(select + " WHERE " + condition + " LIMIT 1")) {
-            for (StoredRow row : rows) {
-                for (int index = 0; index < keyIndexes.size(); index++) {
-                    lookup.setObject(index + 1, row.keyTexts().get(keyIndexes.get(index)), Types.OTHER);
-                }
-                if (isAbsent(lookup)) {
-                    absentRows.add(row);
-                }
+        if (keyIndexes.isEmpty()) {
+            return absentRows;
+        }
+        try (PreparedStatement lookup = connection.prepareStatement(LOOKUP_QUERY.formatted(
+                String.join(", ", Collections.nCopies(keyIndexes.size(), "?::text[]")),
+                keyIndexes.stream().map(index -> "key_" + index).collect(joining(", ")),
+                quotedTable,
+                String.join(" AND ", conditions)))) {
+            for (List<StoredRow> batch : Iterables.partition(rows, LOOKUP_ROW_COUNT)) {
+                addAbsentRows(lookup, keyIndexes, batch, absentRows);
             }
         }
         return absentRows;
+    }
+
+    /** Returns the OIDs of a partitioned table and of its partitions. */
+    Set<Long> readRelations() throws SQLException {
+        Set<Long> relations = new HashSet<>();
+        try (PreparedStatement query = connection.prepareStatement(RELATION_QUERY)) {
+            query.setString(1, tableName);
+            try (ResultSet rows = query.executeQuery()) {
+                while (rows.next()) {
+                    relations.add(rows.getLong(1));
+                }
+            }
+        }
+        return relations;
     }
 
     /** Returns an LSN after the commit of each change that earlier queries saw. */
@@ -109,15 +136,29 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
         }
     }
 
-    /** Returns false for a data exception: the key's text is no value of the source type, as for a timestamp that is copied as a number. */
-    private static boolean isAbsent(PreparedStatement lookup) throws SQLException {
+    /** Skips a row that causes a data exception: its key's text is no value of the source type, as for a timestamp that is copied as a number. */
+    private void addAbsentRows(
+            PreparedStatement lookup, List<Integer> keyIndexes, List<StoredRow> rows, Set<StoredRow> absentRows)
+            throws SQLException {
+        for (int index = 0; index < keyIndexes.size(); index++) {
+            int keyIndex = keyIndexes.get(index);
+            Object[] texts =
+                    rows.stream().map(row -> row.keyTexts().get(keyIndex)).toArray();
+            lookup.setArray(index + 1, connection.createArrayOf("text", texts));
+        }
         try (ResultSet result = lookup.executeQuery()) {
-            return !result.next();
-        } catch (SQLException e) {
-            if (String.valueOf(e.getSQLState()).startsWith("22")) {
-                return false;
+            while (result.next()) {
+                absentRows.add(rows.get(result.getInt(1) - 1));
             }
-            throw e;
+        } catch (SQLException e) {
+            if (!String.valueOf(e.getSQLState()).startsWith("22")) {
+                throw e;
+            }
+            if (rows.size() > 1) {
+                for (StoredRow row : rows) {
+                    addAbsentRows(lookup, keyIndexes, List.of(row), absentRows);
+                }
+            }
         }
     }
 }

@@ -27,6 +27,11 @@ public record TableIdentity(
     public record SourceColumn(
             int number, String name, String type, long version, boolean hasMissingValue, boolean isBackfilled) {}
 
+    /** Returns whether the table has, or can get, partitions. Such a table has no file node. */
+    public boolean hasPartitioning() {
+        return fileNodesByRelation.containsValue(0L);
+    }
+
     /** Returns this identity with the backfilled columns that {@code previous} has or lacks. */
     TableIdentity inheritBackfills(TableIdentity previous) {
         return new TableIdentity(

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.debezium.apply.GenerationScanner.StoredRow;
 import com.sonmar.testsupport.PostgresOracle;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks tables of a real PostgreSQL, and the settings that a mock of Kafka Connect's REST API returns. */
 class UpstreamCheckTest {
@@ -211,13 +212,14 @@ class UpstreamCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the catalog keeps no trace of the partition", withExceptions = AssertionError.class)
-    void aPartitionThatExistsOnlyBetweenTwoChecksIsDetected() throws Exception {
-        assertThat(
-                        findProblemsAfter(
-                                "INSERT INTO parts VALUES (1)",
-                                "CREATE TABLE later PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (30); DROP TABLE later"))
-                .isNotEmpty();
+    void aLookupFindsTheAbsentKeysAmongMany() throws Exception {
+        executeSql("INSERT INTO orders SELECT generate_series(0, 2498)");
+        List<StoredRow> rows = IntStream.range(-1, 2500)
+                .mapToObj(id -> new StoredRow(0, id, List.of(id == 7 ? "no bigint" : Integer.toString(id))))
+                .toList();
+        createCheck(Map.of())
+                .runWithProbe(probe -> assertThat(probe.findAbsentRows(TABLE, rows))
+                        .containsExactlyInAnyOrder(rows.getFirst(), rows.getLast()));
     }
 
     @Test
