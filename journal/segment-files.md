@@ -39,7 +39,14 @@ These do not bring a first cold start within 30 s. First executions select about
 | Restore only if the tails reach the saved positions | Tiering passes them during most restarts. An append-only table's changes are therefore read from the log itself. |
 | Keyed tables | Not saved. A past change's previous version is in a past snapshot. |
 
-At 1M events/s each worker writes about 15 MB/s, by arithmetic. The effect on a log node that shares the disk was not measured.
+## Why they were removed
+
+The files were added in 150d0ab6 without a measurement of the log. At 1M events/s they took about 7 GB for each worker, and the acknowledgements' p99 rose from 188 to 271 ms to 568 to 7,021 ms.
+The kernel wrote their dirty pages in bursts, and the log's fsyncs waited behind those. Syncing and pacing them (81a9eb8c) removes the bursts, but still adds about 15 MB/s for each worker to the log's disk.
+
+They gain only when every group restarts at once, and then only the load of the window. In one run on 8 Xeon cores, with 108M rows and 1,200 queries/s, mapping took 5.3 s from the page cache,
+but the first 20 s after either restart went to compilation and the tails. A fifth of the panels were answered in time 50 s after a restart with the files, and almost none after 60 s without.
+That gain did not justify a permanent cost to the writes, 900 lines, and one more place from which an erasure must remove rows. Making the load cheaper serves every kind of start.
 
 ## Not done
 

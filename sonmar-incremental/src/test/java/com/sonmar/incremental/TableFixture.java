@@ -39,7 +39,6 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
-import com.sonmar.incremental.segment.SegmentDirectory;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
@@ -140,7 +139,6 @@ public final class TableFixture implements AutoCloseable {
                 new ChangeReader(archive, tails, reader, columnCache, locator),
                 memory,
                 new RowScheduler(),
-                new SegmentDirectory(directory.resolve("segments"), "log", log, SegmentDirectory.MIN_STORE_BYTES),
                 0,
                 offHeapBytes);
         List<TableEntry> entries = new ArrayList<>();
@@ -178,19 +176,6 @@ public final class TableFixture implements AutoCloseable {
 
     public StoreContext getContext() {
         return context;
-    }
-
-    /** Returns the context of a new process of the log {@code logId}, which saves every store in {@code directory}. */
-    public StoreContext createContext(Path directory, String logId) {
-        return new StoreContext(
-                context.snapshots(),
-                context.splits(),
-                context.changes(),
-                context.memory(),
-                context.scheduler(),
-                new SegmentDirectory(directory, logId, log, 0),
-                0,
-                context.maxDiskBytes());
     }
 
     public Positions getPositions() {

@@ -10,7 +10,6 @@ import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.dispatch.WorkerProtocol.ViewTransfer;
 import com.sonmar.dispatch.WorkerProtocol.WorkingSet;
 import com.sonmar.incremental.FragmentCache;
-import com.sonmar.incremental.segment.SegmentDirectory;
 import com.sonmar.incremental.view.ViewRecovery;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.entry.BucketRouter;
@@ -33,14 +32,13 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the other workers' working sets: it loads the same tails and rows for this worker's shards, and receives its views. If they have none, it restores the saved views. It also loads the rows that this worker has saved. */
+/** Copies the other workers' working sets: it loads the same tails and rows for this worker's shards, and receives its views. If they have none, it restores the saved views. */
 record WarmUp(
         NodeContext context,
         LogClient log,
         TailStore tails,
         ChangeReader changes,
         FragmentCache cache,
-        SegmentDirectory directory,
         ViewRecovery recovery) {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(5);
@@ -95,7 +93,6 @@ record WarmUp(
                 .values()
                 .forEach(workingSet ->
                         workingSet.rows().forEach(rows -> loads.add(() -> cache.loadRows(rows, shards))));
-        directory.listSavedRows().forEach(rows -> loads.add(() -> cache.loadRows(rows, shards)));
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_LOAD_COUNT)) {
             loads.forEach(load -> tasks.submit(() -> runLoad(load)));
             tasks.awaitCompletion();

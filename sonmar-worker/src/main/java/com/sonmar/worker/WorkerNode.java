@@ -31,7 +31,6 @@ import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
-import com.sonmar.incremental.segment.SegmentDirectory;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.view.CheckpointStore;
 import com.sonmar.keyed.KeyLocator;
@@ -137,11 +136,6 @@ public final class WorkerNode implements RoleService {
 
         workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
         ChangeReader changes = new ChangeReader(archive, tails, archiveReader, columnCache, locator);
-        SegmentDirectory segmentDirectory = new SegmentDirectory(
-                context.dataDirectory().resolve("segments"),
-                context.metadata().getClusterInfo().logId(),
-                log,
-                SegmentDirectory.MIN_STORE_BYTES);
         cache = new FragmentCache(
                 new StoreContext(
                         new TableSnapshots(
@@ -151,7 +145,6 @@ public final class WorkerNode implements RoleService {
                         changes,
                         memory,
                         new RowScheduler(),
-                        segmentDirectory,
                         settings.get(IncrementalSettings.MAX_KEYED_ROWS),
                         Math.min(
                                 settings.get(IncrementalSettings.DISK_SIZE),
@@ -169,7 +162,6 @@ public final class WorkerNode implements RoleService {
                 tails,
                 changes,
                 cache,
-                segmentDirectory,
                 cache.enableRecovery(
                         new CheckpointStore(
                                 store,

@@ -82,19 +82,6 @@ final class ChangeLog {
         return reader.createSearchFilter();
     }
 
-    /** Extends the chain back to {@code start}, with {@code requiredColumns}. Returns false if a trim has moved its start meanwhile. */
-    boolean prependSets(Positions start, List<Integer> requiredColumns, PastChanges log) {
-        Positions end = sets.getFirst().window().start();
-        List<ChangeSet> past = log.readSets(new LogWindow(start.min(end), end), source.listColumns(requiredColumns));
-        synchronized (this) {
-            boolean isAdjacent = sets.getFirst().window().start().equals(end);
-            if (isAdjacent) {
-                updateSets(chain -> chain.addAll(0, past));
-            }
-            return isAdjacent;
-        }
-    }
-
     Positions getEnd() {
         return sets.getLast().window().end();
     }

@@ -47,19 +47,8 @@ record ColumnTranslation(TableDefinition source, TableDefinition target) {
         return translated;
     }
 
-    Partition translatePartition(Partition partition) {
-        return partition
-                .withRows(partition.positions(), translateSegments(partition.segments()))
-                .withColumns(retainColumns(partition.columns()));
-    }
-
-    /** Returns segments that share their data with {@code segments}; the same ones if no column has moved, so that their files stay in use. */
+    /** Returns segments that share their data with {@code segments}. */
     List<Segment> translateSegments(List<Segment> segments) {
-        if (segments.stream()
-                .map(segment -> segment.layout().columns())
-                .allMatch(columns -> translateColumns(columns).equals(columns))) {
-            return segments;
-        }
         return Transforms.mapList(
                 segments,
                 segment -> new Segment(

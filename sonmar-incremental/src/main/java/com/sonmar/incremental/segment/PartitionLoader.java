@@ -47,9 +47,6 @@ final class PartitionLoader implements AutoCloseable {
     private final SegmentBudget budget;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final SingleFlight planning = new SingleFlight();
-    private final SingleFlight restoration = new SingleFlight();
-    private final Runnable restorer;
-    private volatile boolean isRestored;
     private final List<Load> loads = new CopyOnWriteArrayList<>();
 
     /** The positions at which the running loads read their rows. */
@@ -62,14 +59,7 @@ final class PartitionLoader implements AutoCloseable {
             long estimatedBytes,
             CompletableFuture<Boolean> completion) {}
 
-    /** {@code restorer} adds saved partitions. It runs once, before the first load of an empty store. */
-    PartitionLoader(
-            StoreSource source,
-            PartitionMap partitions,
-            Supplier<TableCut> currentCut,
-            SegmentBudget budget,
-            Runnable restorer) {
-        this.restorer = restorer;
+    PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
         this.source = source;
         this.partitions = partitions;
         this.currentCut = currentCut;
@@ -108,9 +98,6 @@ final class PartitionLoader implements AutoCloseable {
 
     /** Starts to load those of {@code rows} that are missing or lack a column. Returns false if they do not fit the budget. */
     boolean startLoads(RequiredRows rows) {
-        while (!isRestored) {
-            restoration.startOrAwait(this::restorePartitions);
-        }
         AtomicBoolean fits = new AtomicBoolean(true);
         while (fits.get() && !findUnrequestedTimes(rows.times(), rows.columns()).isEmpty()) {
             planning.runOrAwait(() -> fits.set(planLoads(rows)));
@@ -126,29 +113,9 @@ final class PartitionLoader implements AutoCloseable {
                 .forEach(load -> Futures.getResult(load.completion));
     }
 
-    /** Runs {@code load}, during which the changes after {@code positions} are retained. */
-    void retainChanges(Positions positions, Runnable load) {
-        loadPositions.add(positions);
-        try {
-            load.run();
-        } finally {
-            loadPositions.remove(positions);
-        }
-    }
-
     @Override
     public void close() {
         threads.shutdownNow();
-    }
-
-    private void restorePartitions() {
-        try {
-            if (!isRestored && partitions.getPartitions().isEmpty()) {
-                restorer.run();
-            }
-        } finally {
-            isRestored = true;
-        }
     }
 
     /** A load leaves the list after it has added its partitions, so the list is read first. */
@@ -238,18 +205,18 @@ final class PartitionLoader implements AutoCloseable {
     private void runLoad(Load load, Semaphore permits) {
         try {
             permits.acquire();
+            TableCut cut = currentCut.get();
+            loadPositions.add(cut.positions());
             try {
-                TableCut cut = currentCut.get();
-                retainChanges(
-                        cut.positions(),
-                        () -> partitions.putPartitions(new RangeReader(
-                                        source,
-                                        cut,
-                                        load.times,
-                                        source.listColumns(load.requiredColumns, load.times),
-                                        load.medium)
-                                .readPartitions()));
+                partitions.putPartitions(new RangeReader(
+                                source,
+                                cut,
+                                load.times,
+                                source.listColumns(load.requiredColumns, load.times),
+                                load.medium)
+                        .readPartitions());
             } finally {
+                loadPositions.remove(cut.positions());
                 permits.release();
             }
             loads.remove(load);

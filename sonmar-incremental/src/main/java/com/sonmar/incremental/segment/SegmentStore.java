@@ -32,12 +32,7 @@ final class SegmentStore implements AutoCloseable {
     SegmentStore(StoreSource source, SegmentBudget budget) {
         this.source = source;
         changes = new ChangeLog(source, this::listRequiredTimes);
-        loader = new PartitionLoader(
-                source,
-                partitions,
-                () -> source.getCut().withPositions(changes.getEnd()),
-                budget,
-                () -> source.getContext().directory().restorePartitions(this));
+        loader = new PartitionLoader(source, partitions, () -> source.getCut().withPositions(changes.getEnd()), budget);
     }
 
     /**
@@ -49,28 +44,15 @@ final class SegmentStore implements AutoCloseable {
         ColumnTranslation translation = new ColumnTranslation(predecessor.source.getTable(), source.getTable());
         partitions.putPartitions(predecessor.partitions.getPartitions().stream()
                 .filter(partition -> !changedTimes.overlaps(partition.start(), partition.end() - 1))
-                .map(translation::translatePartition)
+                .map(partition -> partition
+                        .withRows(partition.positions(), translation.translateSegments(partition.segments()))
+                        .withColumns(translation.retainColumns(partition.columns())))
                 .toList());
         // A change of a key removes its archived version, which depends on the content.
         changes.inheritSets(
                 predecessor.changes, translation, source.getTable().isKeyed() ? changedTimes : TimeRanges.NONE);
         source.inheritDemand(predecessor.source);
         lastUseNanos = predecessor.lastUseNanos;
-    }
-
-    /** Adds the {@code saved} partitions of an earlier process, and the changes that they lack. Call it before any load. */
-    void addPastPartitions(List<Partition> saved, PastChanges log) {
-        Positions start =
-                saved.stream().map(Partition::positions).reduce(Positions::min).orElseThrow();
-        List<Integer> columns = saved.stream()
-                .flatMap(partition -> partition.columns().stream())
-                .distinct()
-                .toList();
-        loader.retainChanges(start, () -> {
-            if (changes.prependSets(start, columns, log)) {
-                partitions.putPartitions(saved);
-            }
-        });
     }
 
     StoreSource getSource() {

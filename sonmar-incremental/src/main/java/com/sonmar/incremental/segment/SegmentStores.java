@@ -3,7 +3,6 @@ package com.sonmar.incremental.segment;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -49,7 +48,6 @@ public final class SegmentStores implements AutoCloseable {
 
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(200);
     private static final Duration FOLD_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(30);
     private static final Duration DESCRIBED_PERIOD = Duration.ofMinutes(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
@@ -70,7 +68,6 @@ public final class SegmentStores implements AutoCloseable {
     private final SegmentBudget budget;
     private final ConcurrentMap<Key, SegmentStore> stores = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Thread saver;
     private volatile Set<Integer> ownedShards = Set.of();
     private long ownershipChangeNanos = System.nanoTime() - OWNERSHIP_PROPAGATION_DELAY.toNanos();
 
@@ -93,13 +90,6 @@ public final class SegmentStores implements AutoCloseable {
                 context.maxDiskBytes(),
                 medium -> countBytes(medium, ACTIVE_PERIOD),
                 medium -> countBytes(medium, IDLE_TIMEOUT));
-        saver = Thread.ofPlatform()
-                .name("segment-files")
-                .daemon()
-                .priority(Thread.MIN_PRIORITY + 1)
-                .unstarted(
-                        () -> Loops.repeatUntilInterrupted("The saving of segments", SAVE_INTERVAL, this::saveStores));
-        saver.start();
     }
 
     /**
@@ -233,16 +223,7 @@ public final class SegmentStores implements AutoCloseable {
 
     @Override
     public void close() {
-        saver.interrupt();
         threads.shutdownNow();
-    }
-
-    private void saveStores() {
-        context.directory()
-                .saveStores(
-                        stores.values().stream().filter(this::isOwned).toList(),
-                        DESCRIBED_PERIOD,
-                        context.maxDiskBytes() - getSizeInBytes(Medium.DISK));
     }
 
     /** One request uses many partitions at the same instant, so of those only as many go as the budget requires. */

@@ -12,6 +12,5 @@ public record StoreContext(
         ChangeReader changes,
         SpillableMemory memory,
         RowScheduler scheduler,
-        SegmentDirectory directory,
         long maxPreloadedRowCount,
         long maxDiskBytes) {}
