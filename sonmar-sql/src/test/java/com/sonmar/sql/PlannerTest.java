@@ -209,7 +209,6 @@ class PlannerTest {
             COPY stores FROM STDIN (DELIMITER ';;') | 0A000
             COPY stores FROM STDIN (HEADER, HEADER) | 42601
             COPY stores FROM 'stores.csv' | 0A000
-            SELECT time_bucket('1 day', now(), 'America/Denver') | 0A000
             ALTER USER CURRENT_USER PASSWORD 'secret' | 0A000
             GRANT READ ON stores TO GROUP analysts | 0A000
             GRANT READ ON stores TO ann GRANTED BY bob | 0A000

@@ -79,6 +79,8 @@ class TimeBoundsTest {
                 "date_bin('7 minutes', t, '2001-01-01 00:00:01') ? now()",
                 "time_bucket('5 days', t) ? time_bucket('5 days', now())",
                 "time_bucket('7 months', t) ? now()",
+                "time_bucket('7 months', t, '2001-02-01') ? now()",
+                "time_bucket('1 week', t, 'Asia/Tokyo') ? now()",
                 "t AT TIME ZONE 'America/New_York' ? now() AT TIME ZONE 'America/New_York'",
                 "(t AT TIME ZONE 'Asia/Tokyo')::date ? current_date + 1",
                 "current_date - t::date ? 7",

@@ -139,14 +139,14 @@ final class RangeInverter {
             return null;
         }
         long strideMicros = getMicros(stride);
-        if (stride.months() > 0 && strideMicros == 0 && arguments.size() == 2) {
+        Object origin = arguments.size() > 2 ? knownValues.findValue(arguments.get(2)) : (Object) Dates.BUCKET_ORIGIN;
+        if (stride.months() > 0 && strideMicros == 0 && origin instanceof Long micros) {
             return new Restriction(
-                    operand, TimeBuckets.ofMonths(stride.months()).invertRange(range));
+                    operand, TimeBuckets.ofMonths(stride.months(), micros).invertRange(range));
         }
         if (stride.months() != 0 || strideMicros <= 0) {
             return null;
         }
-        Object origin = arguments.size() > 2 ? knownValues.findValue(arguments.get(2)) : (Object) Dates.BUCKET_ORIGIN;
         return new Restriction(
                 operand,
                 origin instanceof Long micros

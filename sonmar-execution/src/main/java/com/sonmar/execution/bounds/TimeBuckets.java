@@ -20,10 +20,11 @@ interface TimeBuckets {
                 micros - Math.floorMod(micros - Math.floorMod(origin, strideMicros), strideMicros) + strideMicros;
     }
 
-    static TimeBuckets ofMonths(int monthCount) {
+    static TimeBuckets ofMonths(int monthCount, long origin) {
+        long originMonth = Dates.getMonthIndex(Dates.getDay(origin));
         return micros -> {
             long monthIndex = Dates.getMonthIndex(Dates.getDay(micros));
-            long firstMonthIndex = monthIndex - Math.floorMod(monthIndex - 12L * Dates.BUCKET_ORIGIN_YEAR, monthCount);
+            long firstMonthIndex = monthIndex - Math.floorMod(monthIndex - originMonth, monthCount);
             return Dates.getFirstDayOfMonth(firstMonthIndex + monthCount) * Dates.MICROS_PER_DAY;
         };
     }
@@ -37,9 +38,9 @@ interface TimeBuckets {
             case HOUR -> ofStride(Dates.MICROS_PER_HOUR, 0);
             case DAY -> ofStride(Dates.MICROS_PER_DAY, 0);
             case WEEK -> ofStride(7 * Dates.MICROS_PER_DAY, Dates.BUCKET_ORIGIN);
-            case MONTH -> ofMonths(1);
-            case QUARTER -> ofMonths(3);
-            case YEAR -> ofMonths(12);
+            case MONTH -> ofMonths(1, Dates.BUCKET_ORIGIN);
+            case QUARTER -> ofMonths(3, Dates.BUCKET_ORIGIN);
+            case YEAR -> ofMonths(12, Dates.BUCKET_ORIGIN);
             case null, default -> null;
         };
     }

@@ -14,6 +14,7 @@ import com.sonmar.functions.time.DateField;
 import com.sonmar.functions.time.Dates;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 
@@ -36,19 +37,23 @@ final class DateTruncationFunctions {
                 long unit = Numerics.getPowerOfTen(6 - Math.clamp(row.getLong(1), 0, 6));
                 return Numerics.divideRounding(row.getLong(0) - POSTGRES_EPOCH, unit) * unit + POSTGRES_EPOCH;
             });
-            registry.define("date_bin", "time_bucket")
+            registry.define("date_bin")
                     .withParameters(INTERVAL, type, type)
                     .withResult(type)
-                    .implement(site -> Kernels.specializeOn(site, 0, stride -> {
-                        long micros = getStrideMicros((Interval) stride);
-                        Kernel kernel = Kernels.combineLongs((value, origin) -> floorToStride(value, micros, origin));
-                        return (arguments, count) -> kernel.apply(new Vector[] {arguments[1], arguments[2]}, count);
-                    }));
+                    .implement(site -> Kernels.specializeOn(
+                            site, 0, stride -> createOriginKernel(createBinOperator((Interval) stride))));
+            registry.define("time_bucket")
+                    .withParameters(INTERVAL, type, type)
+                    .withResult(type)
+                    .implement(site -> Kernels.specializeOn(
+                            site, 0, width -> createOriginKernel(createBucketOperator((Interval) width))));
             registry.define("time_bucket")
                     .withParameters(INTERVAL, type)
                     .withResult(type)
-                    .implement(site -> Kernels.specializeOn(
-                            site, 0, width -> Kernels.mapLongs(1, createBucketOperator((Interval) width))));
+                    .implement(site -> Kernels.specializeOn(site, 0, width -> {
+                        LongBinaryOperator operator = createBucketOperator((Interval) width);
+                        return Kernels.mapLongs(1, value -> operator.applyAsLong(value, Dates.BUCKET_ORIGIN));
+                    }));
         }
         registry.defineBoxed(
                 "date_trunc",
@@ -121,12 +126,26 @@ final class DateTruncationFunctions {
         });
     }
 
-    private static LongUnaryOperator createBucketOperator(Interval width) {
-        if (width.months() > 0 && width.days() == 0 && width.micros() == 0) {
-            return truncateMonths(SqlTimeZone.UTC, width.months(), Dates.BUCKET_ORIGIN_YEAR);
+    private static Kernel createOriginKernel(LongBinaryOperator operator) {
+        Kernel kernel = Kernels.combineLongs(operator);
+        return (arguments, count) -> kernel.apply(new Vector[] {arguments[1], arguments[2]}, count);
+    }
+
+    /** The operator takes a value and an origin. Buckets of months start on the first day of the origin's month. */
+    private static LongBinaryOperator createBucketOperator(Interval width) {
+        if (width.months() <= 0 || width.days() != 0 || width.micros() != 0) {
+            return createBinOperator(width);
         }
-        long stride = getStrideMicros(width);
-        return value -> floorToStride(value, stride, Dates.BUCKET_ORIGIN);
+        return (value, origin) -> {
+            long month = Dates.getMonthIndex(Dates.getDay(value));
+            long distance = month - Dates.getMonthIndex(Dates.getDay(origin));
+            return Dates.toTimestamp(Dates.getFirstDayOfMonth(month - Math.floorMod(distance, width.months())), 0);
+        };
+    }
+
+    private static LongBinaryOperator createBinOperator(Interval stride) {
+        long micros = getStrideMicros(stride);
+        return (value, origin) -> floorToStride(value, micros, origin);
     }
 
     private static long floorToStride(long value, long stride, long origin) {

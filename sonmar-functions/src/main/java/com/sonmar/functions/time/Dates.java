@@ -42,9 +42,8 @@ public final class Dates {
     /** The days from 0000-03-01 to 1970-01-01. */
     private static final long EPOCH_OFFSET_DAYS = 719_468;
 
-    public static final int BUCKET_ORIGIN_YEAR = 2000;
     /** The default origin of {@code time_bucket}: a Monday, so that weekly buckets start on Mondays. */
-    public static final long BUCKET_ORIGIN = toDay(BUCKET_ORIGIN_YEAR, 1, 3) * MICROS_PER_DAY;
+    public static final long BUCKET_ORIGIN = toDay(2000, 1, 3) * MICROS_PER_DAY;
 
     private Dates() {}
 

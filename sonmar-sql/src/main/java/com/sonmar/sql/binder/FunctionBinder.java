@@ -23,7 +23,6 @@ import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.SqlException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -132,16 +131,7 @@ final class FunctionBinder {
                                 ? "substr"
                                 : name,
                         arguments);
-            case "time_bucket" -> {
-                // Otherwise the name would be reported as an invalid origin.
-                if (arguments.size() == 3
-                        && call.arguments().getLast() instanceof ExpressionNode.Literal literal
-                        && literal.value().object() instanceof ByteString text
-                        && ZoneId.getAvailableZoneIds().contains(text.toString())) {
-                    throw SqlException.forUnsupported(literal.offset(), "time_bucket with a time zone");
-                }
-                yield coercions.createCall(name, arguments);
-            }
+            case TimeBucketBinder.NAME -> new TimeBucketBinder(coercions).bindCall(arguments);
             case "array_to_json" -> coercions.createCall("to_json", arguments);
             case "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text" -> {
                 checkArgumentCount(call, 2, Integer.MAX_VALUE);

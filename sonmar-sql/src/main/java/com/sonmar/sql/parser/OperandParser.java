@@ -391,6 +391,9 @@ final class OperandParser {
         if (distinct && !orderBy.isEmpty()) {
             // A literal in ORDER BY is pinned, and has to equal its argument.
             arguments = arguments.stream().map(shape::pinLiteral).toList();
+        } else if (name.equals("time_bucket") && arguments.size() == 3) {
+            // The literal's text decides between a time zone and an origin.
+            arguments = List.of(arguments.get(0), arguments.get(1), shape.pinLiteral(arguments.get(2)));
         }
         tokens.expect(")");
         boolean withinGroup = orderBy.isEmpty() && !distinct && tokens.acceptSequence("within", "group", "(");
