@@ -223,6 +223,23 @@ class FragmentCacheTest {
         assertThat(result.summary().readRowCount()).isZero();
     }
 
+    @Test
+    void delayedRefreshStepsFromThePreviousDelayedOne() {
+        String panel = "SELECT channel, count(*) FROM events WHERE t > now() - interval '3 minutes' GROUP BY 1";
+        for (int delaySeconds : List.of(0, 0, 20, 3, 24, 21)) {
+            checkRefresh(panel, NOW - delaySeconds * SECOND, tables.getPositions());
+        }
+
+        CacheResult result = worker.handleRequest(new CacheRequest.Refresh(
+                tables.getCut("events"),
+                tables.planView(panel, NOW - 21 * SECOND).getFragment(),
+                CacheRequest.Effort.EXISTING_VIEW,
+                null));
+
+        assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+        assertThat(result.summary().readRowCount()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"t >= now() - interval '1 minute'", "t > ? - interval '1 minute' AND t <= ?", "? > t"})
     void preparedPanelIsRefreshedByItsIdAndItsTimes(String window) {

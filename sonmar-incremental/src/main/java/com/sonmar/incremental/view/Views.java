@@ -57,6 +57,7 @@ public final class Views {
     private final TableSnapshots snapshots;
     private final Executor threads;
     private final ViewRegistry registry;
+    private final ViewCopies viewCopies;
     private final TableDemand demand = new TableDemand();
     private final ViewStepper stepper;
     private final ViewStarter starter;
@@ -76,6 +77,7 @@ public final class Views {
         this.snapshots = snapshots;
         this.threads = threads;
         registry = new ViewRegistry(maxStateBytes);
+        viewCopies = new ViewCopies(maxStateBytes);
         stepper = new ViewStepper(peers, pool, maxStateBytes);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
     }
@@ -229,7 +231,8 @@ public final class Views {
     /** Removes views that are idle or beyond {@code maxBytes}, and returns the size of the others. */
     public long evictViews(long maxBytes) {
         demand.expireFilters();
-        return registry.evictViews(maxBytes);
+        long copyBytes = viewCopies.evictCopies();
+        return copyBytes + registry.evictViews(maxBytes - copyBytes);
     }
 
     /** Adds the log's changes to the views over history that have not been refreshed for a while. Others are cheap to restart. */
@@ -307,8 +310,8 @@ public final class Views {
     private CacheResult readView(
             IncrementalView view, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
         if (view.isOvertaken(target)) {
-            try (MemoryBudget copies = memory.createCopyBudget()) {
-                Optional<CacheResult> fromCopy = view.copyView(copies)
+            try (MemoryBudget copyMemory = memory.createCopyBudget()) {
+                Optional<CacheResult> fromCopy = viewCopies.getOrCreateCopy(view, target, copyMemory)
                         .map(copy -> stepper.readView(copy, target, policy, memory))
                         .filter(CacheResult::hasOutput);
                 if (fromCopy.isPresent()) {
