@@ -77,8 +77,10 @@ public final class PackedLongs {
         int index = buffer.position();
         buffer.position(index + byteCount);
         if (width > 0) {
-            packWords(
-                    nulls == null ? values : replaceNulls(values, nulls, count, min), count, min, width, bytes, index);
+            long[] packed = nulls == null ? values : replaceNulls(values, nulls, count, min);
+            int end = width <= Byte.SIZE ? count & -Byte.SIZE : 0;
+            packOctets(packed, end, min, width, bytes, index);
+            packWords(packed, end, count, min, width, bytes, index + end / Byte.SIZE * width);
         }
         return summary;
     }
@@ -91,12 +93,26 @@ public final class PackedLongs {
         return replaced;
     }
 
+    /** Packs each 8 values of at most 8 bits into {@code width} bytes, independently of the others. */
+    private static void packOctets(long[] values, int end, long min, int width, byte[] bytes, int start) {
+        int index = start;
+        for (int i = 0; i < end; i += Byte.SIZE) {
+            long word = 0;
+            for (int lane = Byte.SIZE - 1; lane >= 0; lane--) {
+                word = (word << width) | (values[i + lane] - min);
+            }
+            LONG.set(bytes, index, word);
+            index += width;
+        }
+    }
+
     /** It has no rare branch, whose first use would leave the loop in the interpreter until it is compiled again. */
-    private static void packWords(long[] values, int count, long min, int width, byte[] bytes, int start) {
+    private static void packWords(
+            long[] values, int firstIndex, int count, long min, int width, byte[] bytes, int start) {
         int index = start;
         long word = 0;
         int bitCount = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = firstIndex; i < count; i++) {
             long difference = values[i] - min;
             word |= difference << bitCount;
             bitCount += width;

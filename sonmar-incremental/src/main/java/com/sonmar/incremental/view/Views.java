@@ -311,7 +311,8 @@ public final class Views {
             IncrementalView view, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
         if (view.isOvertaken(target)) {
             try (MemoryBudget copyMemory = memory.createCopyBudget()) {
-                Optional<CacheResult> fromCopy = viewCopies.getOrCreateCopy(view, target, copyMemory)
+                Optional<CacheResult> fromCopy = viewCopies
+                        .getOrCreateCopy(view, target, copyMemory)
                         .map(copy -> stepper.readView(copy, target, policy, memory))
                         .filter(CacheResult::hasOutput);
                 if (fromCopy.isPresent()) {
