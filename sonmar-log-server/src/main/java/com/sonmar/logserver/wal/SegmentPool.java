@@ -23,7 +23,13 @@ final class SegmentPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
     private static final int PREALLOCATED_COUNT = 2;
     private static final long MAX_UNTOUCHED_BYTES = 32 << 20;
-    private static final int ZERO_FILL_BYTES = 1 << 20;
+
+    /** Linux caches a file in units of the size of its first writes, and each later append and sync visits all blocks of its unit. */
+    private static final int ZERO_WRITE_BYTES = 32 << 10;
+
+    /** One large flush would delay the WAL's own fdatasync. */
+    private static final int ZERO_SYNC_BYTES = 1 << 20;
+
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
     record SegmentFile(int id, long byteCount) {}
@@ -149,11 +155,13 @@ final class SegmentPool {
 
     private void fillWithZeros(String fileName) throws IOException {
         disk.createFile(fileName);
-        ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZERO_FILL_BYTES, options.segmentBytes()));
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZERO_WRITE_BYTES, options.segmentBytes()));
         for (int offset = 0; offset < options.segmentBytes(); offset += zeros.capacity()) {
             disk.write(fileName, offset, zeros.clear());
-            // One large flush would delay the WAL's own fdatasync.
-            disk.force(fileName);
+            int endOffset = offset + zeros.capacity();
+            if (endOffset % ZERO_SYNC_BYTES == 0 || endOffset >= options.segmentBytes()) {
+                disk.force(fileName);
+            }
         }
     }
 }
