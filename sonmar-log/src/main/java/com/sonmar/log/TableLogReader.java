@@ -11,11 +11,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** Reads one table's entries in one shard. Methods block. */
-public record TableLogReader(LogReader log, long tableId, int shard) {
+public record TableLogReader(LogReader log, long tableId, int shard, int maxReadBytes) {
     /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
     public static final int MAX_READ_BYTES = Math.clamp(HeapLimit.LOG_READ.getBytes(), 1 << 18, 4 << 20);
+    /** For a reader that is in no hurry. A larger reply would hold up a log node's other replies for milliseconds. */
+    public static final int BACKGROUND_READ_BYTES = Math.min(MAX_READ_BYTES, 512 << 10);
+
     /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
+
+    public TableLogReader(LogReader log, long tableId, int shard) {
+        this(log, tableId, shard, MAX_READ_BYTES);
+    }
 
     /** Passes on what is committed from {@code position} on, up to one reply's size. */
     public void readCommitted(long position, Consumer<ReadResult> consumer) {
@@ -83,6 +90,6 @@ public record TableLogReader(LogReader log, long tableId, int shard) {
     }
 
     private ReservedRead startRead(long position, Duration maxWait) {
-        return new ReservedRead(log, new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
+        return new ReservedRead(log, new ReadRequest(shard, position, tableId, maxReadBytes, maxWait));
     }
 }

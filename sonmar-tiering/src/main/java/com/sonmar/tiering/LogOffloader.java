@@ -1,6 +1,7 @@
 package com.sonmar.tiering;
 
 import com.google.common.collect.Maps;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -11,6 +12,7 @@ import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.rpc.RpcMethod;
@@ -35,7 +37,6 @@ final class LogOffloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogOffloader.class);
     private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
-    private static final int MAX_READ_BYTES = 4 << 20;
 
     /** A segment is in memory three times while it is encoded. */
     private static final long SEGMENT_BYTES =
@@ -44,6 +45,7 @@ final class LogOffloader {
     private final LogClient walClient;
     private final OffloadStore store;
     private final TieringPeers peers;
+    private final Duration spreadPeriod;
     private final Counter offloadedBytes;
 
     /** The untrimmed segments that this process has written from the log or compared with it. */
@@ -53,7 +55,14 @@ final class LogOffloader {
     record CopyRequest(
             List<Integer> shards, List<Long> endPositions, LogRetention retention, boolean repairsSegments) {}
 
-    LogOffloader(LogClient walClient, OffloadStore store, TieringPeers peers, MeterRegistry meterRegistry) {
+    /** It copies one shard at a time, unless that would take longer than {@code spreadPeriod}. */
+    LogOffloader(
+            LogClient walClient,
+            OffloadStore store,
+            TieringPeers peers,
+            Duration spreadPeriod,
+            MeterRegistry meterRegistry) {
+        this.spreadPeriod = spreadPeriod;
         this.walClient = walClient;
         this.store = store;
         this.peers = peers;
@@ -75,7 +84,8 @@ final class LogOffloader {
     /** Runs one request at a time, which bounds the memory of the segments. */
     synchronized boolean copyShards(CopyRequest request) {
         try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
-            request.shards().forEach(shard -> tasks.submit(() -> copyShard(shard, request)));
+            tasks.submitSpread(
+                    Transforms.mapList(request.shards(), shard -> () -> copyShard(shard, request)), spreadPeriod);
             tasks.awaitCompletion();
         }
         return true;
@@ -174,8 +184,8 @@ final class LogOffloader {
     }
 
     private ReadResult readEntries(int shard, long position) {
-        return Futures.getResult(
-                walClient.read(new ReadRequest(shard, position, null, MAX_READ_BYTES, Duration.ofSeconds(1))));
+        return Futures.getResult(walClient.read(
+                new ReadRequest(shard, position, null, TableLogReader.BACKGROUND_READ_BYTES, Duration.ofSeconds(1))));
     }
 
     /** Stores a prefix of {@code maxRange} with about {@code maxBytes} at most, and returns its end. */

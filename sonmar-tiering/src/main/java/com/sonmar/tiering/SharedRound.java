@@ -39,7 +39,7 @@ final class SharedRound {
     private final TieringPeers peers;
 
     /** {@code endPositions} is 0 for the shards of other parts. */
-    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions) {}
+    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {}
 
     record PartReply(LogCoverage end, List<EncodedFile> files, List<EncodedDeletes> deletes) {}
 
@@ -85,7 +85,8 @@ final class SharedRound {
     }
 
     /** Returns the same change as {@link TieringRound#writeChange}, in other files. */
-    SnapshotChange.Tiering writeChange(ObjectLocations locations, TableEntry base, List<Long> endPositions) {
+    SnapshotChange.Tiering writeChange(
+            ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {
         int shardCount = endPositions.size();
         Map<Member, PartRequest> requests = Maps.transformValues(
                 peers.assignShards(shardCount, base.definition().id() * shardCount),
@@ -94,15 +95,16 @@ final class SharedRound {
                         base,
                         IntStream.range(0, shardCount)
                                 .mapToObj(shard -> shards.contains(shard) ? endPositions.get(shard) : 0L)
-                                .toList()));
+                                .toList(),
+                        spreadPeriod));
         return mergeParts(
                 context.archive().loadCoverage(base),
-                peers.runRequests(WRITE_PART, requests, PART_TIMEOUT, this::writePart));
+                peers.runRequests(WRITE_PART, requests, PART_TIMEOUT.plus(spreadPeriod), this::writePart));
     }
 
     PartReply writePart(PartRequest request) {
-        SnapshotChange.Tiering change =
-                new TieringRound(context, request.locations, request.base).writeChange(request.endPositions);
+        SnapshotChange.Tiering change = new TieringRound(context, request.locations, request.base, request.spreadPeriod)
+                .writeChange(request.endPositions);
         context.meterRegistry().counter("sonmar.tiering.parts").increment();
         return new PartReply(
                 change.end(),

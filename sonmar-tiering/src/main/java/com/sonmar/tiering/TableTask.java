@@ -2,6 +2,7 @@ package com.sonmar.tiering;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Comparators;
 import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
@@ -66,6 +67,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private final SharedRound sharedRound;
     private final long tableId;
     private final Map<TableOption, String> options;
+    private final Duration interval;
     private final TaskLease lease;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
@@ -121,6 +123,9 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         this.lease = lease;
         tableId = table.id();
         options = table.options();
+        interval = options.get(TableOption.TIERING_INTERVAL) instanceof String intervalOption
+                ? Setting.parseDuration(intervalOption)
+                : context.settings().get(TieringSettings.INTERVAL);
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
         compactor = new Compactor(context, locations);
@@ -168,10 +173,6 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     void startJobs() {
-        String intervalOption = options.get(TableOption.TIERING_INTERVAL);
-        Duration interval = intervalOption == null
-                ? context.settings().get(TieringSettings.INTERVAL)
-                : Setting.parseDuration(intervalOption);
         executor.execute(this::restoreCoveredTime);
         executor.execute(new PeriodicJob(
                 "Tiering of table " + tableId,
@@ -248,11 +249,11 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     private double getLagSeconds() {
-        return Math.max(
-                        0,
-                        Duration.between(Objects.requireNonNullElse(coveredTime.get(), startTime), Instant.now())
-                                .toMillis())
-                / 1e3;
+        return Math.max(0, getLag().toMillis()) / 1e3;
+    }
+
+    private Duration getLag() {
+        return Duration.between(Objects.requireNonNullElse(coveredTime.get(), startTime), Instant.now());
     }
 
     /** Continues the lag of the previous lease. */
@@ -353,9 +354,11 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                         context.log(), context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD))
                 .findEndCut(head.definition(), coverage.positions(), minBarrierVersion, target.cut())
                 .positions();
+        boolean isBehind = !positions.equals(target.cut().positions());
+        Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
         SnapshotChange.Tiering change = remainingSharedRoundCount > 0
-                ? sharedRound.writeChange(locations, head, positions)
-                : new TieringRound(context, locations, head).writeChange(positions);
+                ? sharedRound.writeChange(locations, head, positions, spreadPeriod)
+                : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
         remainingSharedRoundCount = rowCount >= context.settings().get(TieringSettings.SHARED_ROUND_ROWS)
@@ -368,7 +371,6 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             return RoundResult.PAUSED;
         }
         change = summaries.summarizeRound(head, change);
-        boolean isBehind = !positions.equals(target.cut().positions());
         context.metadata().raiseMinPositions(change.end().positions());
         if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
                 .isEmpty()) {
@@ -377,6 +379,14 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
+    }
+
+    /** A round at full speed slows the queries of its time, so a periodic one may take until the lag is an interval and a half. */
+    private Duration getSpreadPeriod() {
+        Duration maxPeriod = interval.dividedBy(2);
+        return Comparators.max(
+                Duration.ZERO,
+                Comparators.min(maxPeriod, interval.plus(maxPeriod).minus(getLag())));
     }
 
     /** Returns nothing if the table has changed in a way that forbids {@code change}; the caller starts over from the new head. */

@@ -91,7 +91,8 @@ public final class TieringNode implements RoleService {
         Archive archive = new Archive(store);
         TieringPeers peers = new TieringPeers(node.metadata().getMembership(), node.rpcClient(), self);
         StoreVerifier storeVerifier = new StoreVerifier(self.name(), store, node.metadata(), log, settings);
-        offloader = new LogOffloader(log, offloadStore, peers, node.meterRegistry());
+        offloader = new LogOffloader(
+                log, offloadStore, peers, getExpiryInterval(settings).dividedBy(3), node.meterRegistry());
         BackupWriter backups = new BackupWriter(node.metadata(), log, archive, offloader, storeVerifier);
         context = new TieringContext(
                 settings,

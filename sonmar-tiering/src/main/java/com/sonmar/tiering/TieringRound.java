@@ -18,6 +18,7 @@ import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -58,6 +59,7 @@ final class TieringRound {
     private final TableEntry base;
     private final TableDefinition table;
     private final LogCoverage start;
+    private final Duration spreadPeriod;
     private final long[] offsets;
     private final Queue<WrittenFile> files = new ConcurrentLinkedQueue<>();
     private final Queue<List<ChangeBlock>> smallSlices = new ConcurrentLinkedQueue<>();
@@ -65,7 +67,9 @@ final class TieringRound {
     /** All deleted rows of each file from which the round deletes a row that is still live. */
     private final Map<ArchiveFile, RoaringBitmap> deletedRows = new ConcurrentHashMap<>();
 
-    TieringRound(TieringContext context, ObjectLocations locations, TableEntry base) {
+    /** The round works on one shard at a time, unless that would take longer than {@code spreadPeriod}. */
+    TieringRound(TieringContext context, ObjectLocations locations, TableEntry base, Duration spreadPeriod) {
+        this.spreadPeriod = spreadPeriod;
         this.context = context;
         this.locations = locations;
         this.base = base;
@@ -90,12 +94,13 @@ final class TieringRound {
         int lookupsPerShard =
                 KEY_LOOKUPS_PER_WRITER * writerCount / Math.clamp(ranges.size(), 1, SHARDS_PER_WRITER * writerCount);
         try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
-            for (LogRange range : ranges) {
-                shards.submit(
-                        table.isKeyed()
-                                ? () -> copyKeyedShard(range, lookupsPerShard)
-                                : () -> copyAppendOnlyShard(range));
-            }
+            shards.submitSpread(
+                    Transforms.mapList(
+                            ranges,
+                            range -> table.isKeyed()
+                                    ? () -> copyKeyedShard(range, lookupsPerShard)
+                                    : () -> copyAppendOnlyShard(range)),
+                    spreadPeriod);
             shards.awaitCompletion();
         }
         context.writerPool().runJobs(groupSmallSlices(), this::writeSlice, files::addAll);
@@ -165,7 +170,11 @@ final class TieringRound {
     /** Passes on the changes of {@code range} until they exceed {@code maxRowCount}, and returns the position reached. */
     private long readBlocks(LogRange range, long maxRowCount, Consumer<List<ChangeBlock>> consumer) {
         ChangeBlockWriter writer = new ChangeBlockWriter(table, offsets, context.memory());
-        long end = new TableLogReader(context.log(), table.id(), range.shard())
+        long end = new TableLogReader(
+                        context.log(),
+                        table.id(),
+                        range.shard(),
+                        spreadPeriod.isZero() ? TableLogReader.MAX_READ_BYTES : TableLogReader.BACKGROUND_READ_BYTES)
                 .readRange(
                         range.start(),
                         range.end(),

@@ -1,6 +1,7 @@
 package com.sonmar.common.concurrent;
 
 import com.sonmar.common.error.SonmarException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,18 @@ public final class TaskGroup implements AutoCloseable {
         startThreadIfAllowed();
     }
 
+    /**
+     * Submits {@code tasks} one after another, so that they take as few cores as {@code period} allows. Each is submitted once the group
+     * is idle, or at the latest when its share of {@code period} begins. It blocks until the last one is submitted.
+     */
+    public synchronized void submitSpread(List<Runnable> tasks, Duration period) {
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < tasks.size(); index++) {
+            waitUntilIdle(startNanos + period.toNanos() / tasks.size() * index);
+            submit(tasks.get(index));
+        }
+    }
+
     /** Submits a task ahead of the queued ones; for the parts of a task that is already running. */
     public synchronized void submitFirst(Runnable task) {
         queue.addFirst(task);
@@ -73,6 +87,18 @@ public final class TaskGroup implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         threads.forEach(Thread::interrupt);
+    }
+
+    private void waitUntilIdle(long deadlineNanos) {
+        try {
+            for (long remainingNanos = deadlineNanos - System.nanoTime();
+                    remainingNanos > 0 && !threads.isEmpty() && failure == null;
+                    remainingNanos = deadlineNanos - System.nanoTime()) {
+                wait(TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
+            }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
     }
 
     private void startThreadIfAllowed() {
