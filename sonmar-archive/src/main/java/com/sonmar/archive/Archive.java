@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -24,6 +25,8 @@ public final class Archive {
     private static final double INDEX_CACHE_FRACTION = 0.15;
     private static final double SNAPSHOT_CACHE_FRACTION = 0.05;
     private static final double COVERAGE_CACHE_FRACTION = 0.02;
+    private static final double ERASURE_CACHE_FRACTION = 0.005;
+    private static final long ESTIMATED_ERASURE_BYTES = 512;
 
     private final ObjectStore store;
     private final MemoryAccount manifestMemory = MemoryTree.PROCESS.getAccount(MemoryUse.MANIFESTS);
@@ -35,6 +38,9 @@ public final class Archive {
             COVERAGE_CACHE_FRACTION,
             coverage -> Long.BYTES
                     * (coverage.offsets().length + 4L * coverage.positions().size() + 64));
+    private final LruCache<String, ErasureLog> erasureLogs = new LruCache<>(
+            ERASURE_CACHE_FRACTION,
+            log -> ESTIMATED_ERASURE_BYTES * log.entries().size());
     private final LruCache<DecodedObject, ManifestIndex> indexes =
             new LruCache<>(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
 
@@ -92,6 +98,19 @@ public final class Archive {
 
     public SummaryStore getSummaryStore() {
         return summaryStore;
+    }
+
+    public ErasureLog loadErasures(TableEntry entry) {
+        return loadSnapshot(entry)
+                .findErasureLocation()
+                .map(location -> Futures.getResult(
+                        erasureLogs.loadValue(location, () -> JsonFiles.read(store, location, ErasureLog.class))))
+                .orElse(ErasureLog.EMPTY);
+    }
+
+    /** Writes the snapshot that applies {@code change} to that of {@code parent}. The caller commits it, in place of exactly that one. */
+    public ArchivePointer writeSnapshot(ObjectLocations locations, TableEntry parent, SnapshotChange change) {
+        return new SnapshotWriter(this, locations, parent).writeSnapshot(change);
     }
 
     public ImportLedger loadLedger(TableEntry entry) {

@@ -172,6 +172,9 @@ public final class ArchiveCommitter {
                 tiering.addedFiles().forEach(added -> changedFiles.remove(added.file()));
                 checkFilesUnchanged(base, head, changedFiles);
             }
+            case SnapshotChange.Erasure _ ->
+                throw new IllegalArgumentException("an erasure commits with its transaction");
+            case SnapshotChange.ErasureProgress _ -> {}
             case SnapshotChange.Compaction compaction -> checkFilesUnchanged(base, head, compaction.removedFiles());
             case SnapshotChange.Retention retention -> checkFilesUnchanged(base, head, retention.removedFiles());
             case SnapshotChange.Import imported -> {

@@ -227,16 +227,28 @@ public final class ArchiveReader {
 
     /** Passes the rows that the snapshot does not delete to {@code consumer}, in file order. */
     public void readLiveRows(TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Batch> consumer) {
+        readLiveRows(table, file, ScanBounds.ALL, columns, consumer);
+    }
+
+    /** Like {@link #readLiveRows(TableDefinition, ArchiveFile, List, Consumer)}, for the row groups that may have a row within {@code bounds}. */
+    public void readLiveRows(
+            TableDefinition table,
+            ArchiveFile file,
+            ScanBounds bounds,
+            List<Integer> columns,
+            Consumer<Batch> consumer) {
         RoaringBitmap deleted = loadDeletedRows(file);
-        for (RowGroup rowGroup : listRowGroups(table, file, ScanBounds.ALL)) {
+        for (RowGroup rowGroup : listRowGroups(table, file, bounds)) {
             readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> {
+                if (!deleted.intersects(
+                        rows.firstRow(), (long) rows.firstRow() + rows.batch().rowCount())) {
+                    consumer.accept(rows.batch());
+                    return;
+                }
                 int[] liveRows = IntStream.range(0, rows.batch().rowCount())
                         .filter(row -> !deleted.contains(rows.firstRow() + row))
                         .toArray();
-                consumer.accept(
-                        liveRows.length == rows.batch().rowCount()
-                                ? rows.batch()
-                                : rows.batch().select(liveRows, liveRows.length));
+                consumer.accept(rows.batch().select(liveRows, liveRows.length));
             });
         }
     }

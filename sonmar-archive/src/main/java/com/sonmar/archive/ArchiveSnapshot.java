@@ -29,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
@@ -40,6 +41,7 @@ public final class ArchiveSnapshot {
     static final String COVERED_TIME_PROPERTY = "sonmar.covered-time";
     static final String LEDGER_PROPERTY = "sonmar.import-ledger";
     static final String SUMMARIES_PROPERTY = "sonmar.summaries";
+    static final String ERASURES_PROPERTY = "sonmar.erasures";
     private static final int ESTIMATED_MANIFEST_BYTES = 600;
     private static final int ESTIMATED_METADATA_BYTES = 16 << 10;
     private static final int MAX_PRELOADED_GROUP_COUNT = 64;
@@ -124,6 +126,14 @@ public final class ArchiveSnapshot {
                         .toList();
     }
 
+    /** Returns the files that have a deletion vector. It reads their manifests on demand. */
+    public Stream<ArchiveFile> streamFilesWithDeletedRows() {
+        return groups.stream()
+                .filter(group -> group.getDeleteManifest() != null)
+                .flatMap(group -> listFiles(group, Long.MAX_VALUE).stream())
+                .filter(file -> file.deletionVector() != null);
+    }
+
     public List<FileGroup> getGroups() {
         return groups;
     }
@@ -177,6 +187,11 @@ public final class ArchiveSnapshot {
     Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));
+    }
+
+    Optional<String> findErasureLocation() {
+        return Optional.ofNullable(metadata)
+                .map(value -> value.currentSnapshot().summary().get(ERASURES_PROPERTY));
     }
 
     Optional<String> findSummaryLocation() {

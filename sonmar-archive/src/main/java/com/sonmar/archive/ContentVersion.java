@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Identifies a table's rows apart from its log. It changes with each import and each removal of expired rows, and only then.
+ * Identifies a table's rows apart from its log. It changes with each import, erasure and removal of expired rows, and only then.
  *
  * @param changes the last of those that led to this version, oldest first
  */
@@ -28,9 +28,7 @@ public record ContentVersion(long id, List<Change> changes) {
 
     static ContentVersion fromSummary(Map<String, String> summary) {
         return new ContentVersion(
-                Hashing.sha256()
-                        .hashString(summary.getOrDefault(ArchiveSnapshot.LEDGER_PROPERTY, ""), StandardCharsets.UTF_8)
-                        .asLong(),
+                computeId(summary.getOrDefault(ArchiveSnapshot.LEDGER_PROPERTY, "")),
                 Splitter.on(';')
                         .omitEmptyStrings()
                         .splitToStream(summary.getOrDefault(CHANGES_PROPERTY, ""))
@@ -40,6 +38,12 @@ public record ContentVersion(long id, List<Change> changes) {
                                 .toArray())
                         .map(fields -> new Change(fields[0], fields[1], fields[2]))
                         .toList());
+    }
+
+    static long computeId(String ledgerLocation) {
+        return Hashing.sha256()
+                .hashString(ledgerLocation, StandardCharsets.UTF_8)
+                .asLong();
     }
 
     /** Returns the changes after {@code earlier}, or nothing if that is neither this version nor a recent predecessor. */
@@ -67,6 +71,9 @@ public record ContentVersion(long id, List<Change> changes) {
     private static IntegerRange findChangedTimes(TableDefinition table, SnapshotChange change) {
         if (!(table.timeColumn() instanceof Integer timeColumn)) {
             return new IntegerRange(Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+        if (change instanceof SnapshotChange.Erasure erasure) {
+            return erasure.times();
         }
         IntegerRange times = Stream.concat(
                         change.addedFiles().stream().map(WrittenFile::file), change.removedFiles().stream())

@@ -1,10 +1,12 @@
 package com.sonmar.archive;
 
+import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.archive.summary.SummaryIndex;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,7 +29,7 @@ public sealed interface SnapshotChange {
 
     /** Returns whether the table's rows change other than through the log, which needs a barrier. */
     default boolean isContentChange() {
-        return this instanceof Import || this instanceof Retention;
+        return this instanceof Import || this instanceof Retention || this instanceof Erasure;
     }
 
     /**
@@ -63,6 +65,38 @@ public sealed interface SnapshotChange {
 
     /** Replaces the summaries, and changes no row. */
     record Summaries(SummaryIndex summaries) implements SnapshotChange {
+        @Override
+        public List<WrittenFile> addedFiles() {
+            return List.of();
+        }
+    }
+
+    /**
+     * Deletes rows of an append-only table.
+     *
+     * @param deletedRows as in {@link Tiering}
+     * @param times has the time of each deleted row; {@code Long.MIN_VALUE} stands for NULL
+     * @param days ranges that touch each UTC day of those times
+     * @param rowFiles a copy of the rows, which is no part of the table; null if there is none
+     */
+    record Erasure(
+            List<ArchiveFile> removedFiles,
+            Map<ArchiveFile, RoaringBitmap> deletedRows,
+            IntegerRange times,
+            List<IntegerRange> days,
+            @Nullable List<ArchiveFile> rowFiles,
+            long rowCount,
+            @Nullable String userName,
+            Instant time)
+            implements SnapshotChange {
+        @Override
+        public List<WrittenFile> addedFiles() {
+            return List.of();
+        }
+    }
+
+    /** Applies {@code update} to each entry of the {@link ErasureLog}, and changes no row. */
+    record ErasureProgress(UnaryOperator<ErasureLog.Entry> update) implements SnapshotChange {
         @Override
         public List<WrittenFile> addedFiles() {
             return List.of();

@@ -44,6 +44,8 @@ public final class SnapshotObjects {
             rootLocations.add(
                     snapshot.getManifests().metadata().currentSnapshot().manifestListLocation());
             snapshot.findLedgerLocation().ifPresent(rootLocations::add);
+            snapshot.findErasureLocation().ifPresent(rootLocations::add);
+            rootLocations.addAll(archive.loadErasures(entry).listRetainedLocations(snapshot.getSequenceNumber()));
             snapshot.findSummaryLocation().ifPresent(rootLocations::add);
         }
     }

@@ -75,7 +75,9 @@ public record SnapshotTotals(Instant commitTime, String operation, long rowCount
     }
 
     private static String getOperation(SnapshotChange change) {
-        if (change instanceof SnapshotChange.Compaction || change instanceof SnapshotChange.Summaries) {
+        if (change instanceof SnapshotChange.Compaction
+                || change instanceof SnapshotChange.Summaries
+                || change instanceof SnapshotChange.ErasureProgress) {
             return DataOperations.REPLACE;
         }
         if (change.removedFiles().isEmpty() && change.deletedRows().isEmpty()) {

@@ -2,6 +2,7 @@ package com.sonmar.archive;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.ArchivePointer;
@@ -70,7 +71,10 @@ final class SnapshotWriter {
                         manifestFiles)
                 .put(ManifestList.VERSION_PROPERTY, ManifestList.VERSION)
                 .put(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
-        writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        Optional<String> ledgerLocation = writeLedger(change);
+        ledgerLocation.ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        writeErasures(change, ContentVersion.computeId(ledgerLocation.orElse("")))
+                .ifPresent(location -> summary.put(ArchiveSnapshot.ERASURES_PROPERTY, location));
         writeSummaries(change).ifPresent(location -> summary.put(ArchiveSnapshot.SUMMARIES_PROPERTY, location));
         summary.put(
                 ContentVersion.CHANGES_PROPERTY,
@@ -138,6 +142,33 @@ final class SnapshotWriter {
             return parentSnapshot.findSummaryLocation();
         }
         return Optional.of(archive.getSummaryStore().writeIndex(locations, index));
+    }
+
+    private Optional<String> writeErasures(SnapshotChange change, long contentId) {
+        ErasureLog log;
+        if (change instanceof SnapshotChange.Erasure erasure) {
+            ErasureLog.Delta delta = erasure.rowFiles() instanceof List<ArchiveFile> files
+                    ? new ErasureLog.Delta(parentSnapshot.getContentVersion().id(), contentId, files)
+                    : null;
+            log = archive.loadErasures(parent)
+                    .withEntry(new ErasureLog.Entry(
+                            manifests.metadata().nextSequenceNumber(),
+                            erasure.time().toEpochMilli(),
+                            erasure.userName(),
+                            erasure.rowCount(),
+                            delta,
+                            null,
+                            null));
+        } else if (change instanceof SnapshotChange.ErasureProgress progress) {
+            log = new ErasureLog(archive.loadErasures(parent).entries().stream()
+                    .map(progress.update())
+                    .toList());
+        } else {
+            return parentSnapshot.findErasureLocation();
+        }
+        String location = locations.createLocation(".erasures.json");
+        JsonFiles.write(archive.getStore(), location, log);
+        return Optional.of(location);
     }
 
     private Optional<String> writeLedger(SnapshotChange change) {

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Setting;
@@ -77,7 +78,13 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.query.memory.queued", queryMemory, MemoryPool::getQueuedCount);
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
-        writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        MaintenanceClient maintenance = new MaintenanceClient(context.rpcClient(), metadata);
+        writeService = new LogWriteService(
+                log,
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                ArchiveEraser.create(metadata, archive, maintenance),
+                settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
@@ -115,7 +122,7 @@ public final class GatewayNode implements RoleService {
                         coordinator.getCutResolver(),
                         new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
                         archive),
-                new MaintenanceClient(context.rpcClient(), metadata),
+                maintenance,
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
                 postgresCatalog,

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -13,6 +14,7 @@ import com.sonmar.log.LogClient;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Writes to the replicated log. */
 public final class LogWriteService implements WriteService {
@@ -33,8 +35,14 @@ public final class LogWriteService implements WriteService {
         void close();
     }
 
+    /** Creates a service that refuses UPDATE and DELETE of append-only tables. */
     public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
-        transactions = new TransactionFactory(new EvaluationServices(log, cuts, queries, encoders), settings);
+        this(log, cuts, queries, null, settings);
+    }
+
+    public LogWriteService(
+            LogClient log, CutResolver cuts, QueryRunner queries, @Nullable ArchiveEraser eraser, Settings settings) {
+        transactions = new TransactionFactory(new EvaluationServices(log, cuts, queries, encoders), eraser, settings);
         memory = new WriteMemoryPool(settings);
         admission = new WriteAdmission(settings, System::nanoTime);
         maxStreamBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), HeapLimit.WRITE_REQUEST.getBytes());

@@ -71,9 +71,12 @@ public sealed interface WriteCommand {
             PlanNode source,
             @Nullable ConflictAction onConflict) implements WriteCommand {}
 
-    /** {@code source} outputs the whole new rows, with unchanged primary keys. */
+    /** {@code source} outputs the whole new rows, with unchanged primary keys. Without a key, the outputs of a {@link Delete} follow. */
     record Update(TableDefinition table, PlanNode source) implements WriteCommand {}
 
-    /** {@code source} outputs the primary key columns, in the order of {@link TableDefinition#primaryKey}. */
+    /**
+     * {@code source} outputs the primary key columns, in the order of {@link TableDefinition#primaryKey}. Without a key, it outputs the
+     * row's identity and then its time column, if the table has one.
+     */
     record Delete(TableDefinition table, PlanNode source) implements WriteCommand {}
 }

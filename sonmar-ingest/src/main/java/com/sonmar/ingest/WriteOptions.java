@@ -35,4 +35,8 @@ public record WriteOptions(
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {
         this(timeZone, idempotencyKey, null);
     }
+
+    public WriteOptions withoutFreshCut() {
+        return new WriteOptions(timeZone, idempotencyKey, userName, statementDigest, precedingDelete, syntaxText, null);
+    }
 }

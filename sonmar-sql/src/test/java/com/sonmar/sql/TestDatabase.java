@@ -186,12 +186,34 @@ final class TestDatabase implements TableLookup {
             case SchemaCommand.CreateIndex _ -> {}
             case BoundStatement.Insert insert ->
                 run(insert.source()).forEach(row -> write(insert.table(), row, insert.onConflict()));
+            case BoundStatement.Update update
+            when !update.table().isKeyed() ->
+                eraseRows(
+                        update.table(),
+                        update.source(),
+                        update.table().columns().size());
+            case BoundStatement.Delete delete
+            when !delete.table().isKeyed() -> eraseRows(delete.table(), delete.source(), 0);
             case BoundStatement.Update update -> run(update.source()).forEach(row -> write(update.table(), row, null));
             case BoundStatement.Delete delete ->
                 run(delete.source()).forEach(rows.get(delete.table().id())::remove);
             default -> throw new IllegalArgumentException("not a write: " + statement);
         }
         batches.clear();
+    }
+
+    /** A row's identity is its index. The outputs before {@code identityColumn}, if any, are its new values. */
+    private void eraseRows(TableDefinition table, PlanNode source, int identityColumn) {
+        List<List<Value>> outputs = run(source);
+        Map<Object, List<Value>> tableRows = rows.get(table.id());
+        for (List<Value> output : outputs) {
+            tableRows.compute(
+                    ((Long) output.get(identityColumn).object()).intValue(),
+                    (_, _) -> identityColumn == 0 ? null : output.subList(0, identityColumn));
+        }
+        List<List<Value>> remaining = List.copyOf(tableRows.values());
+        tableRows.clear();
+        remaining.forEach(row -> write(table, row, null));
     }
 
     private long allocateRelation() {

@@ -6,8 +6,6 @@ SELECT 'a' < 'b' COLLATE "ucs_basic"
 SELECT ARRAY[[1], [2]]
 SELECT events FROM events
 SELECT * FROM pg_catalog.pg_class
-UPDATE events SET channel = 'web'
-DELETE FROM events
 UPDATE orders SET order_id = order_id + 10
 INSERT INTO orders VALUES (1, 1) RETURNING *
 CREATE TABLE t (a numeric)

@@ -31,8 +31,13 @@ final class Compactor {
 
     /** Rewrites the files of {@code base} that {@code selector} selects. It returns nothing if there is none. */
     Optional<SnapshotChange.Compaction> writeChange(TableEntry base, CompactionSelector selector) {
-        List<List<ArchiveFile>> jobs =
-                selector.selectJobs(context.archive().loadSnapshot(base), file -> !fullPaths.contains(file.path()));
+        return writeChange(
+                base,
+                selector.selectJobs(context.archive().loadSnapshot(base), file -> !fullPaths.contains(file.path())));
+    }
+
+    /** Merges the files of each job. It returns nothing if there is none. */
+    Optional<SnapshotChange.Compaction> writeChange(TableEntry base, List<List<ArchiveFile>> jobs) {
         List<ArchiveFile> removedFiles = jobs.stream().flatMap(List::stream).toList();
         if (jobs.isEmpty()) {
             return Optional.empty();

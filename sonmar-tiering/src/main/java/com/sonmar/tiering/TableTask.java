@@ -75,6 +75,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private final TableRetention retention;
     private final CompactionSelector incrementalSelector;
     private final ObjectCollector collector;
+    private final ErasurePurger purger;
     private final SummaryMaintainer summaries;
     private final AtomicBoolean isMaintainingSummaries = new AtomicBoolean();
     private final ReentrantLock writeLock = new ReentrantLock(true);
@@ -148,6 +149,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                         () -> runLocked(
                                 writeLock, () -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty())));
 
+        purger = new ErasurePurger(context, this, compactor, collector, this::tryCommit);
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
     }
@@ -187,6 +189,10 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 }));
         executor.execute(new PeriodicJob(
                 "Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), this::collectObjects));
+        executor.execute(new PeriodicJob(
+                "Erasures of table " + tableId,
+                TieringNode.getExpiryInterval(context.settings()),
+                purger::advanceErasures));
     }
 
     /** Most tables have no summary, so the job starts with the first sign of one. */
@@ -226,7 +232,10 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         try {
             switch (request) {
                 case MaintenanceRequest.Tier tier -> tierUpTo(tier.positions());
-                case MaintenanceRequest.Compact _ -> compactFully();
+                case MaintenanceRequest.Compact _ -> {
+                    compactFully();
+                    purger.purgeFiles();
+                }
                 case MaintenanceRequest.Summarize summarize -> {
                     summaries.addDemand(summarize.demand());
                     startSummaryJob();
@@ -234,9 +243,11 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 case MaintenanceRequest.DropSummary drop -> summaries.dropSummary(drop.definition());
                 case MaintenanceRequest.Expire _ -> {
                     removeExpiredRows();
+                    purger.purgeFiles();
                     new Expiry(context).expireSharedState();
                     collector.deleteExpiredObjects();
                     collector.sweepObjects();
+                    purger.recordRemovals();
                 }
             }
             return true;
@@ -429,8 +440,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     private boolean runCompactionPass(TableEntry head, CompactionSelector selector) {
         Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, selector);
-        change.ifPresent(compaction -> {
-            committer.commitChange(head, compaction);
+        change.filter(compaction -> tryCommit(head, compaction).isPresent()).ifPresent(compaction -> {
             compaction.removedFiles().forEach(context.keyLocator()::evictFile);
             compactedFiles.increment(compaction.removedFiles().size());
         });

@@ -45,6 +45,10 @@ public final class TieringSettings {
             "1h",
             "Time between removals of the rows that are older than their table's retention option.");
 
+    public static final Setting<Duration> PURGE_DELAY = Setting.ofDuration(
+            "tiering.purge-delay",
+            "30m",
+            "Time from a DELETE or UPDATE of an append-only table until its files are rewritten without the old rows. The statements of that time share one rewrite.");
     public static final Setting<Duration> SWEEP_INTERVAL = Setting.ofDuration(
             "tiering.sweep-interval",
             "6h",
@@ -64,6 +68,7 @@ public final class TieringSettings {
             EXPIRY_INTERVAL,
             OFFLOAD_INTERVAL,
             RETENTION_INTERVAL,
+            PURGE_DELAY,
             SWEEP_INTERVAL,
             SUMMARY_MAX_CELL_FRACTION);
 

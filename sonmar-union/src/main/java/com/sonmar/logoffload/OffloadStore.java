@@ -264,6 +264,16 @@ public final class OffloadStore {
         }
     }
 
+    /** Returns the lowest start of a table's stored entries in {@code shard}, or {@code Long.MAX_VALUE} if it has none. */
+    public long findFirstStoredPosition(int shard, long tableId) {
+        return store.list(rootLocation + shard + "/entries/").stream()
+                .map(OBJECT_NAME::matcher)
+                .filter(name -> name.find() && Long.toString(tableId).equals(name.group(3)))
+                .mapToLong(name -> toRange(shard, name).start())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Deletes the objects of {@code shard} that {@code retention} does not need. */
     public void deleteSegments(int shard, SegmentRetention retention) {
         runRequests(

@@ -11,4 +11,8 @@ public final class TaskNames {
     public static String getImportTask(long tableId) {
         return "import-" + tableId;
     }
+
+    public static String getErasureTask(long tableId) {
+        return "erasure-" + tableId;
+    }
 }

@@ -46,11 +46,7 @@ public record SummaryIndex(int stateVersion, List<Summary> summaries, List<Integ
                 ? LongMath.saturatedSubtract(retention.firstRetainedTime(), 1)
                 : Long.MAX_VALUE;
         RangeSet<Long> days = TreeRangeSet.create();
-        Streams.concat(
-                        change.addedFiles().stream().map(WrittenFile::file),
-                        change.removedFiles().stream(),
-                        change.deletedRows().keySet().stream())
-                .map(ArchiveFile::sortRange)
+        listChangedTimes(change)
                 .map(times -> new IntegerRange(times.min(), Math.min(times.max(), maxTime)))
                 .filter(times -> times.min() <= times.max())
                 .forEach(times -> days.add(toDays(times)));
@@ -68,6 +64,17 @@ public record SummaryIndex(int stateVersion, List<Summary> summaries, List<Integ
 
     public Stream<Summary.Grain> listGrains() {
         return summaries.stream().flatMap(summary -> summary.grains().stream());
+    }
+
+    private static Stream<IntegerRange> listChangedTimes(SnapshotChange change) {
+        if (change instanceof SnapshotChange.Erasure erasure) {
+            return erasure.days().stream();
+        }
+        return Streams.concat(
+                        change.addedFiles().stream().map(WrittenFile::file),
+                        change.removedFiles().stream(),
+                        change.deletedRows().keySet().stream())
+                .map(ArchiveFile::sortRange);
     }
 
     private static Range<Long> toDays(IntegerRange times) {

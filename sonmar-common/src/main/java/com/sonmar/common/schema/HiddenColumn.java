@@ -30,6 +30,16 @@ public enum HiddenColumn {
         return bucket << OFFSET_BITS | offset;
     }
 
+    /** Returns the bucket of a logged row's identity. */
+    public static int getBucket(long identity) {
+        return (int) (identity >> OFFSET_BITS);
+    }
+
+    /** Returns the offset of a logged row's identity. */
+    public static long getOffset(long identity) {
+        return identity & ((1L << OFFSET_BITS) - 1);
+    }
+
     /** Returns the identities of logged rows. */
     public static EncodedColumn deriveIdentities(EncodedColumn buckets, EncodedColumn offsets) {
         return (rows, count, pool) -> {

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.schema;
 
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -38,21 +39,29 @@ public record TableChangeDetector(CutResolver cuts, LogClient log, Archive archi
             return hasSameLogVersion
                     && !isTruncated(earlier.entry(), later.entry())
                     && (Objects.equals(earlier.entry().archive(), later.entry().archive())
-                            || archive.loadLedger(later.entry()).sources().isEmpty());
+                            || (archive.loadLedger(later.entry()).sources().isEmpty()
+                                    && findLastErasure(later.entry()) == 0));
         }
     }
 
     /**
-     * Returns whether a TRUNCATE or an import, which have no log entries, has changed the rows. Retention has none either, but it
+     * Returns whether a TRUNCATE, an erasure or an import, which have no log entries, has changed the rows. Retention has none either, but it
      * only removes rows, and keeps the ledger's sources.
      */
     boolean hasCatalogChange(TableEntry earlier, TableEntry later) {
         return isTruncated(earlier, later)
                 || (!Objects.equals(earlier.archive(), later.archive())
                         && readContentId(earlier) != readContentId(later)
-                        && !archive.loadLedger(earlier)
-                                .sources()
-                                .equals(archive.loadLedger(later).sources()));
+                        && (findLastErasure(earlier) != findLastErasure(later)
+                                || !archive.loadLedger(earlier)
+                                        .sources()
+                                        .equals(archive.loadLedger(later).sources())));
+    }
+
+    /** Returns the sequence number of the snapshot of the table's last erasure, or 0. */
+    private long findLastErasure(TableEntry table) {
+        List<ErasureLog.Entry> entries = archive.loadErasures(table).entries();
+        return entries.isEmpty() ? 0 : entries.getLast().sequenceNumber();
     }
 
     /** Returns whether the commit shard refuses {@code condition}, which it then always will. */

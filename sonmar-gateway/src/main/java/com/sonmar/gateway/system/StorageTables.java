@@ -43,6 +43,7 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
 
     public void registerTables(SystemTables tables) {
         tables.register(new SummaryTable(archive).createTable());
+        tables.register(new ErasureTable(archive, metadata.getCatalogStore()).createTable());
         tables.register(new SystemTable<>(
                         "sonmar.saved_cuts",
                         context -> context.getCut().getCatalog().getSavedCuts())

@@ -1,8 +1,10 @@
 package com.sonmar.incremental.request;
 
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveFile;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -26,6 +28,19 @@ public record TableSnapshots(Archive archive, Supplier<Catalog> cachedCatalog) {
                 .map(entry -> TableCut.create(
                         archive, entry, catalog.getVersion(), cut.positions().max(loadCoverage(entry))))
                 .filter(cut::precedesCut);
+    }
+
+    /**
+     * Returns files with the rows that {@code earlier} has and {@code later} lacks, if only erasures that have copied their rows
+     * distinguish the two contents. At any positions, the rows of {@code later} are then those of {@code earlier} minus these; a row that
+     * is logged beyond the positions counts negatively until a step adds it. The files may have expired.
+     */
+    public Optional<List<ArchiveFile>> findErasedRows(TableCut earlier, TableCut later) {
+        return later.getDefinition().isKeyed()
+                        || earlier.content().id() == later.content().id()
+                ? Optional.empty()
+                : archive.loadErasures(later.entry())
+                        .findRowFiles(earlier.content().id(), later.content().id());
     }
 
     public Positions loadCoverage(TableEntry entry) {

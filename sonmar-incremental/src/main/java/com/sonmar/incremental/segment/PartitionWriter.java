@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Adds rows to partitions. It divides those that grow large, and cancels removed rows against added ones. Thread-safe. */
-record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excludedShards) {
+record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excludedShards, boolean isKeyed) {
     /** The edge of a window filters a whole partition by time, and a first execution looks up every partition. */
     static final int TARGET_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 2;
 
@@ -136,12 +136,18 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excl
     }
 
     private Partition writePartition(Partition template, long start, long end, SignedRows rows) {
+        SegmentWriter target = writer.withMedium(template.medium());
+        SignedRows remaining = isKeyed || rows.removed().isEmpty()
+                ? new SignedRows(cancelRemovals(rows), List.of())
+                : ErasedRows.cancelRemovals(rows, writer.layout());
+        List<Segment> segments = new ArrayList<>(target.writeSegments(remaining.added(), false));
+        segments.addAll(target.writeSegments(remaining.removed(), true));
         return new Partition(
                 start,
                 end,
                 template.positions(),
                 template.columns(),
-                writer.withMedium(template.medium()).writeSegments(cancelRemovals(rows), false),
+                segments,
                 template.medium(),
                 new AtomicLong(template.lastUseNanos().get()));
     }

@@ -63,6 +63,18 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         return partitions;
     }
 
+    /** Returns the rows of {@code files}, which are no part of the snapshot, within the times. They have the columns and then their shard. */
+    List<EncodedBatch> readFiles(List<ArchiveFile> files) {
+        ScanBounds bounds = TimeColumn.toBounds(cut.getDefinition(), times);
+        List<RowRun> runs = mapConcurrently(
+                files,
+                file -> List.<RowRun>copyOf(source.getContext()
+                        .splits()
+                        .open(cut.entry(), new Split.File(file, null), bounds)
+                        .runs()));
+        return mapConcurrently(runs, run -> readRun(run, ArchiveFile.ANY_SHARD));
+    }
+
     private long computeWeight(RowRun run) {
         long excessBytes = ExcessBytes.estimateExcess(cut.getDefinition(), run, columns);
         source.checkExcessBytes(excessBytes);

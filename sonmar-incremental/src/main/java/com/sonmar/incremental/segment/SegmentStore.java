@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * A table's rows in some shards, clustered for views: recent changes by log position, and the times that views read as
@@ -36,22 +37,25 @@ final class SegmentStore implements AutoCloseable {
     }
 
     /**
-     * Takes over the rows and columns that an import, a removal or an ALTER TABLE has not touched. Call it before any other method, and after the changes of
+     * Takes over the rows and columns that an import, a removal or an ALTER TABLE has not touched, less the rows of erasures. Call it before any other method, and after the changes of
      * {@code predecessor} have reached this store's cut.
      */
     void inheritRows(SegmentStore predecessor) {
         TimeRanges changedTimes = predecessor.source.getCut().findChangedTimes(source.getCut());
         ColumnTranslation translation = new ColumnTranslation(predecessor.source.getTable(), source.getTable());
-        partitions.putPartitions(predecessor.partitions.getPartitions().stream()
-                .filter(partition -> !changedTimes.overlaps(partition.start(), partition.end() - 1))
+        source.inheritDemand(predecessor.source);
+        Map<Boolean, List<Partition>> byIsChanged = predecessor.partitions.getPartitions().stream()
                 .map(partition -> partition
                         .withRows(partition.positions(), translation.translateSegments(partition.segments()))
                         .withColumns(translation.retainColumns(partition.columns())))
-                .toList());
+                .collect(Collectors.partitioningBy(
+                        partition -> changedTimes.overlaps(partition.start(), partition.end() - 1)));
+        partitions.putPartitions(byIsChanged.getOrDefault(false, List.of()));
+        partitions.putPartitions(ErasedRows.subtractRows(
+                source, predecessor.source.getCut(), byIsChanged.getOrDefault(true, List.of())));
         // A change of a key removes its archived version, which depends on the content.
         changes.inheritSets(
                 predecessor.changes, translation, source.getTable().isKeyed() ? changedTimes : TimeRanges.NONE);
-        source.inheritDemand(predecessor.source);
         lastUseNanos = predecessor.lastUseNanos;
     }
 

@@ -150,7 +150,8 @@ final class StoreMaintenance {
                         runs.reversed().stream()
                                 .filter(run -> run.size() == 1
                                         && (needsReclustering(run.getFirst(), clusterColumn)
-                                                || hasObsoleteData(run.getFirst())))
+                                                || hasObsoleteData(run.getFirst())
+                                                || hasErasedRows(run.getFirst())))
                                 .limit(MAX_REWRITTEN_PARTITION_COUNT))
                 .<Supplier<PartitionMap.Replacement>>map(
                         run -> () -> new PartitionMap.Replacement(run, List.of(rewriteRun(run))))
@@ -170,6 +171,10 @@ final class StoreMaintenance {
         return partition.columns().contains(clusterColumn)
                 && partition.segments().stream()
                         .anyMatch(segment -> segment.layout().clusterColumn() != clusterColumn);
+    }
+
+    private boolean hasErasedRows(Partition partition) {
+        return !source.getTable().isKeyed() && partition.segments().stream().anyMatch(Segment::isRemoval);
     }
 
     private boolean hasObsoleteData(Partition partition) {

@@ -218,7 +218,10 @@ final class StoreSource {
 
     PartitionWriter createPartitionWriter(List<Integer> columns) {
         return new PartitionWriter(
-                createWriter(SegmentLayout.appendShardColumn(columns)), context.scheduler(), excludedShards);
+                createWriter(SegmentLayout.appendShardColumn(columns)),
+                context.scheduler(),
+                excludedShards,
+                getTable().isKeyed());
     }
 
     SegmentWriter createWriter(List<Integer> writtenColumns) {

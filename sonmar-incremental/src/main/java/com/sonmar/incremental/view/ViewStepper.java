@@ -14,6 +14,7 @@ import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Moves a view's state to other time conditions and another cut, forwards or backwards. A delta, a copy or an output is
  * reserved in the {@code memory} of the method that returns it. Thread-safe.
  */
-record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
+record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, long maxStateBytes) {
     /** The parts of a window, from its start, that are read again for a group that has forgotten too much. */
     private static final List<Integer> REREAD_DIVISORS = List.of(64, 8);
 
@@ -156,12 +157,20 @@ record ViewStepper(CachePeers peers, MemoryPool pool, long maxStateBytes) {
     /** Returns what turns the state at {@code current} into that at {@code target}. */
     CacheResult computeDelta(
             IncrementalView.Version current, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
-        if (!current.cut()
+        if (current.cut()
                 .findChangedTimes(target.cut())
                 .intersect(current.plan().conditions().times())
                 .isEmpty()) {
-            return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
+            return computeLogDelta(current, target, policy, memory);
         }
+        CacheResult erased = ErasureDelta.computeDelta(peers, snapshots, current, target.cut(), memory);
+        return erased.hasOutput()
+                ? CacheResult.addDeltas(List.of(erased, computeLogDelta(current, target, policy, memory)))
+                : erased;
+    }
+
+    private CacheResult computeLogDelta(
+            IncrementalView.Version current, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
         WindowShift shift = WindowShift.between(current.plan(), target.plan());
         Positions positions = current.cut().positions();
         if (shift.added().isEmpty()

@@ -78,7 +78,7 @@ public final class Views {
         this.threads = threads;
         registry = new ViewRegistry(maxStateBytes);
         viewCopies = new ViewCopies(maxStateBytes);
-        stepper = new ViewStepper(peers, pool, maxStateBytes);
+        stepper = new ViewStepper(peers, snapshots, pool, maxStateBytes);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
     }
 

@@ -43,7 +43,7 @@ class IdleViewTest {
                     new IncrementalView.Version(tables.planView(PANEL, NOW), tables.getCut("events"));
             tables.replaceEvents(TimeRanges.NONE, drawRows(importAgeDays));
             tables.appendRows("events", drawRows(0), _ -> false);
-            ViewStepper stepper = new ViewStepper(worker, pool, 1 << 20);
+            ViewStepper stepper = new ViewStepper(worker, tables.getContext().snapshots(), pool, 1 << 20);
             await().atMost(Duration.ofMinutes(1))
                     .until(() ->
                             stepper.requestDelta(replaced, List.of(), null, LoadPolicy.NON_WAITING, pool.createBudget())

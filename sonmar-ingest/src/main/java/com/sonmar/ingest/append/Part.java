@@ -70,7 +70,7 @@ public sealed interface Part {
             return changes.rows().getSizeInBytes() + (long) Long.BYTES * keyHashes.length;
         }
 
-        Encoded encode() {
+        public Encoded encode() {
             return new Encoded(table, shard, getPayload(), getRowCount(), keyHashes);
         }
     }

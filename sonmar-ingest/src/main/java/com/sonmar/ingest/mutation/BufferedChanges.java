@@ -43,7 +43,7 @@ public final class BufferedChanges implements TableChanges {
     /** The original parts that were computed from stored rows. */
     private final List<Part> dependentParts = new ArrayList<>();
 
-    private List<Part> parts = new ArrayList<>();
+    private List<Part> parts;
     private Set<ReadVersion> readVersions = new HashSet<>();
     private @Nullable KeyReplay replay;
 
@@ -60,8 +60,8 @@ public final class BufferedChanges implements TableChanges {
         this.limits = limits;
         this.memory = memory;
         boolean isEmptied = pendingTables.emptiedIds().contains(getTableId());
+        parts = rows.listParts();
         for (BufferedWrite write : rows.getWrites().values()) {
-            parts.addAll(write.getParts());
             if (write instanceof ConditionalWrite conditional
                     && !isEmptied
                     && !write.getParts().isEmpty()) {
@@ -107,6 +107,8 @@ public final class BufferedChanges implements TableChanges {
     @Override
     public void checkDefinition(Catalog catalog) {
         if (!pendingTables.contains(getTableId())) {
+            rows.listErasingWrites()
+                    .forEach(write -> DefinitionCheck.checkNames(catalog, write.getTable(), _ -> false));
             TableDefinition checked = null;
             for (Part part : Iterables.concat(parts, dependentParts)) {
                 if (!part.table().equals(checked)) {

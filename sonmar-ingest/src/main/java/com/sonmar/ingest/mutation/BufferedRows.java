@@ -60,15 +60,27 @@ public final class BufferedRows {
     }
 
     public List<Part> listParts() {
+        List<Part> parts = new ArrayList<>();
+        for (BufferedWrite write : writes.values()) {
+            if (write instanceof ErasingWrite) {
+                parts.clear();
+            }
+            parts.addAll(write.getParts());
+        }
+        return parts;
+    }
+
+    public List<ErasingWrite> listErasingWrites() {
         return writes.values().stream()
-                .flatMap(write -> write.getParts().stream())
+                .filter(ErasingWrite.class::isInstance)
+                .map(ErasingWrite.class::cast)
                 .toList();
     }
 
-    /** Returns whether each key to which the writes give a row has a stored row at {@code cut}. An append-only table loses none. */
+    /** Returns whether each key to which the writes give a row has a stored row at {@code cut}. Rows without a key may be gone. */
     public boolean areKeysStored(EvaluationServices services, PinnedCut cut) {
-        return !table.isKeyed()
-                || listParts().stream().allMatch(part -> {
+        return (table.isKeyed() || listParts().isEmpty())
+                && listParts().stream().allMatch(part -> {
                     RowChanges changes = part.getChanges();
                     List<RowKey> keys = IntStream.range(0, changes.getRowCount())
                             .filter(row -> !changes.isDelete(row))

@@ -5,7 +5,7 @@ import com.sonmar.ingest.append.Part;
 import java.util.List;
 
 /** Validated rows of one table that wait for the commit. */
-public sealed interface BufferedWrite permits ConditionalWrite, UnconditionalWrite {
+public sealed interface BufferedWrite permits ConditionalWrite, ErasingWrite, UnconditionalWrite {
     TableDefinition getTable();
 
     /** Returns the parts as they were evaluated. No rows are added after this call. */

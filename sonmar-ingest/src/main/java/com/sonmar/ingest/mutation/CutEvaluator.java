@@ -62,6 +62,11 @@ public final class CutEvaluator implements AutoCloseable {
                 services, table, pendingTables, new WriteOptions("UTC", null), new RowListEvaluator(), cut);
     }
 
+    @Nullable
+    String getUserName() {
+        return userName;
+    }
+
     boolean isTransactionCut() {
         return transactionCut != null;
     }

@@ -1,5 +1,6 @@
 package com.sonmar.ingest.mutation;
 
+import com.sonmar.archive.erasure.RowIdentities;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
@@ -17,14 +18,18 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.log.entry.RowChanges;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.LongIterator;
 
 /**
  * Plans the rows that a scan would read after a transaction's commit. The plan streams the buffered parts, so only its operators
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OverlaidScan {
     private static final long MERGED_BYTES = 256 << 10;
+
+    /** The identities of buffered rows count down from {@code Long.MAX_VALUE}, because no stored row has an offset this high. */
+    private static final long MIN_BUFFERED_IDENTITY = Long.MAX_VALUE - Integer.MAX_VALUE;
 
     private final PlanNode.Scan scan;
     private final TableDefinition table;
@@ -49,13 +57,61 @@ public final class OverlaidScan {
         keyedScan = TargetScan.addKeyColumns(scan);
     }
 
-    /** {@code parts} has the table's buffered rows in order. */
-    public static PlanNode createPlan(PlanNode.Scan scan, List<Part> parts, CutEvaluator cut) {
-        OverlaidScan overlaid = new OverlaidScan(scan, parts);
+    public static PlanNode createPlan(PlanNode.Scan scan, BufferedRows rows, CutEvaluator cut) {
+        OverlaidScan overlaid = new OverlaidScan(scan, rows.listParts());
         if (scan.columns().contains(HiddenColumn.OFFSET.getIndex())) {
             overlaid.readLastOffsets(cut);
         }
-        return overlaid.createUnion();
+        return overlaid.createUnion(rows.listErasingWrites());
+    }
+
+    static boolean isBufferedIdentity(long identity) {
+        return identity >= MIN_BUFFERED_IDENTITY;
+    }
+
+    /** Returns the index of a buffered row among those of {@link BufferedRows#listParts}. */
+    static int getBufferedIndex(long identity) {
+        return (int) (Long.MAX_VALUE - identity);
+    }
+
+    private PlanNode omitErasedRows(List<ErasingWrite> writes) {
+        List<RowIdentities> erased =
+                writes.stream().map(ErasingWrite::getIdentities).toList();
+        long rowCount = erased.stream().mapToLong(RowIdentities::getRowCount).sum();
+        if (rowCount == 0) {
+            return scan;
+        }
+        int identityColumn = HiddenColumn.ROW_IDENTITY.getIndex();
+        List<Integer> columns = new ArrayList<>(scan.columns());
+        if (!columns.contains(identityColumn)) {
+            columns.add(identityColumn);
+        }
+        PlanNode joined = new PlanNode.Join(
+                JoinType.ANTI,
+                new PlanNode.Scan(table, columns),
+                GivenRows.createLeaf(() -> streamIdentities(erased), List.of(DataType.BIGINT), rowCount),
+                Expressions.compare(
+                        "=",
+                        new Expression.ColumnReference(columns.indexOf(identityColumn), DataType.BIGINT),
+                        new Expression.ColumnReference(columns.size(), DataType.BIGINT)));
+        return new PlanNode.Project(joined, Plans.getColumns(scan));
+    }
+
+    private static BatchStream streamIdentities(List<RowIdentities> sets) {
+        Deque<LongIterator> remaining =
+                sets.stream().map(RowIdentities::iterateIdentities).collect(Collectors.toCollection(ArrayDeque::new));
+        return () -> {
+            long[] identities = new long[Batch.TARGET_ROW_COUNT];
+            int count = 0;
+            while (count < identities.length && !remaining.isEmpty()) {
+                if (remaining.getFirst().hasNext()) {
+                    identities[count++] = remaining.getFirst().next();
+                } else {
+                    remaining.removeFirst();
+                }
+            }
+            return count == 0 ? null : Batch.of(LongVector.of(Arrays.copyOf(identities, count)));
+        };
     }
 
     private void readLastOffsets(CutEvaluator cut) {
@@ -70,7 +126,7 @@ public final class OverlaidScan {
         });
     }
 
-    private PlanNode createUnion() {
+    private PlanNode createUnion(List<ErasingWrite> erasingWrites) {
         List<DataType> types = new ArrayList<>(keyedScan.getOutputTypes());
         types.addAll(List.of(DataType.BOOLEAN, DataType.BIGINT));
         long changeCount = 0;
@@ -80,7 +136,10 @@ public final class OverlaidScan {
         PlanNode changes = GivenRows.createLeaf(ChangeStream::new, types, changeCount);
         List<Expression> outputs = Plans.getColumns(scan);
         if (!table.isKeyed()) {
-            return new PlanNode.UnionAll(List.of(scan, new PlanNode.Project(changes, outputs)));
+            PlanNode stored = omitErasedRows(erasingWrites);
+            return parts.isEmpty()
+                    ? stored
+                    : new PlanNode.UnionAll(List.of(stored, new PlanNode.Project(changes, outputs)));
         }
         List<Expression> columns = Plans.getColumns(changes);
         List<Expression> keys = table.primaryKey().stream()
@@ -112,7 +171,6 @@ public final class OverlaidScan {
         private final Map<Integer, Long> offsetsByBucket = new HashMap<>(lastOffsetsByBucket);
         private long nextIndex;
 
-        /** Counts down, because no stored row has an offset this high. */
         private long nextIdentity = Long.MAX_VALUE;
 
         @Override

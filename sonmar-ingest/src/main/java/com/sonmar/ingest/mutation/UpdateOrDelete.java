@@ -5,7 +5,6 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -26,7 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** UPDATE or DELETE, whose plan finds the rows. */
+/** UPDATE or DELETE of a keyed table, whose plan finds the rows. */
 final class UpdateOrDelete implements KeyedStatement {
     private final TableDefinition table;
     private final PlanNode source;
@@ -39,11 +38,7 @@ final class UpdateOrDelete implements KeyedStatement {
         this.table = command.table();
         this.deletes = command instanceof WriteCommand.Delete;
         this.memory = memory;
-        if (!table.isKeyed()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot %s table \"%s\": it is append-only, because it has no primary key",
-                    deletes ? "delete from" : "update", table.name());
-        }
+
         this.source = source;
         target = TargetScan.findScan(this.source);
     }

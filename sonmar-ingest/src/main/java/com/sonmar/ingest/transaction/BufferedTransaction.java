@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.sonmar.archive.erasure.ErasureConflictException;
+import com.sonmar.archive.erasure.ErasureRequest;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
@@ -19,6 +21,7 @@ import com.sonmar.ingest.append.WriteAdmission;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
+import com.sonmar.ingest.mutation.ErasingWrite;
 import com.sonmar.ingest.mutation.PendingTables;
 import com.sonmar.ingest.mutation.RowListEvaluator;
 import com.sonmar.ingest.mutation.StatementCombiner;
@@ -44,6 +47,9 @@ final class BufferedTransaction implements WriteTransaction {
     /** The errors of invalid input, which a retry can get although its first attempt has committed: after ALTER TABLE. */
     private static final Pattern INPUT_ERROR_CODES = Pattern.compile("(22|23|42|0A).*");
 
+    /** With the lease, only an import, retention or a TRUNCATE can cause a further conflict. */
+    private static final int MAX_ERASURE_ATTEMPT_COUNT = 5;
+
     private final WriteContext context;
     private final StatementCombiner combiner;
     private final WriteAdmission.Permit permit;
@@ -61,6 +67,9 @@ final class BufferedTransaction implements WriteTransaction {
     private boolean dependsOnTransactionCut;
 
     private @Nullable CutEvaluator lastCut;
+
+    /** Evaluates the first step again at a fresh cut, if that is an UPDATE or DELETE of an append-only table. */
+    private @Nullable Runnable firstErasure;
 
     BufferedTransaction(
             WriteContext context,
@@ -104,6 +113,10 @@ final class BufferedTransaction implements WriteTransaction {
             if (!statementCuts.containsKey(stepCount)) {
                 cut.close();
             }
+        }
+        if (stepCount == 0) {
+            firstErasure =
+                    isErasure(command) && transactionCut == null ? () -> add(command, options.withoutFreshCut()) : null;
         }
         lastCut = cut;
         stepCount++;
@@ -215,8 +228,42 @@ final class BufferedTransaction implements WriteTransaction {
         boolean isReplayForbidden = forbidsReplay
                 || (dependsOnTransactionCut
                         && (reportedWriteCount > 0 || history.getWrites().size() > 1));
-        return new TransactionCommit(context, combiner, buffer, history, terms)
+        Supplier<CommitOutcome> commit = () -> new TransactionCommit(context, combiner, buffer, history, terms)
                 .commitWrites(permit, reportedWriteCount, isReplayForbidden);
+        List<ErasureRequest> erasures = buffer.listErasures();
+        return erasures.isEmpty()
+                ? commit.get()
+                : commitErasures(erasures, reportedWriteCount == 0 && !isReplayForbidden && stepCount == 1, commit);
+    }
+
+    /** @param isRepeatable whether nothing depends on the result of the only statement, so that it may run again after a conflict */
+    private CommitOutcome commitErasures(
+            List<ErasureRequest> requests, boolean isRepeatable, Supplier<CommitOutcome> commit) {
+        // The waits for tiering and for the lease must not delay plain appends.
+        permit.close();
+        try (ErasureCommit erasure = new ErasureCommit(context)) {
+            erasure.setRequests(requests);
+            for (int attempt = 1; ; attempt++) {
+                terms.erasure = erasure.isEmpty() ? null : erasure;
+                try {
+                    return commit.get();
+                } catch (ErasureConflictException e) {
+                    if (!isRepeatable
+                            || attempt == MAX_ERASURE_ATTEMPT_COUNT
+                            || !(firstErasure instanceof Runnable statement)) {
+                        throw e;
+                    }
+                    rollBackTo(0);
+                    statement.run();
+                    isUsable = false;
+                    erasure.setRequests(buffer.listErasures());
+                }
+            }
+        }
+    }
+
+    private static boolean isErasure(WriteCommand command) {
+        return !command.loadsRows() && !command.table().isKeyed();
     }
 
     @Override
@@ -309,6 +356,14 @@ final class BufferedTransaction implements WriteTransaction {
     private long evaluateStatement(WriteCommand command, CutEvaluator cut) {
         WriteCommand overlaid = StatementRows.replaceSourceScans(
                 StatementRows.bindNonce(command), scan -> buffer.overlayScan(scan, stepCount, cut));
+        if (isErasure(command)) {
+            ErasingWrite erasing = buffer.addErasingStatement(
+                    stepCount, overlaid, cut, context.getEraser().archive());
+            if (erasing.needsCut()) {
+                statementCuts.put(stepCount, cut);
+            }
+            return erasing.getRowCount();
+        }
         ConditionalWrite write = buffer.addKeyedStatement(stepCount, overlaid, cut, forbidsReplay);
         if (write == null) {
             PartBuilder builder = buffer.openRows(stepCount, command.table());

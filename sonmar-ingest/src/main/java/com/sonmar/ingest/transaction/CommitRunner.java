@@ -11,6 +11,7 @@ import com.sonmar.ingest.append.GroupCommitter;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartStager;
 import com.sonmar.ingest.mutation.TableChanges;
+import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
@@ -183,28 +184,28 @@ final class CommitRunner {
         }
         stageNewParts(parts);
         conditions.addAll(terms.createConditions());
-        Function<Catalog, List<CatalogEdit>> editSource = terms.editSource;
-        if (editSource == null) {
+        if (!terms.changesCatalog()) {
             return CommitRequests.sendRequest(context.getLog(), createRequest(parts, conditions, contentVersion));
         }
+        Function<Barrier, CommitResult> commitRecord = barrier -> CommitRequests.sendRequest(
+                context.getLog(),
+                createRequest(parts, conditions, barrier.version()).withBarrier(barrier));
         try {
-            return context.getCuts()
-                    .commitSchemaChange(
-                            latest -> {
-                                checkCatalog(latest);
-                                if (needsReplay(latest)) {
-                                    throw new ReplayRequiredException();
-                                }
-                                catalog = latest;
-                                return editSource.apply(latest);
-                            },
-                            barrier -> CommitRequests.sendRequest(
-                                    context.getLog(),
-                                    createRequest(parts, conditions, barrier.version())
-                                            .withBarrier(barrier)));
+            return terms.erasure instanceof ErasureCommit erasure
+                    ? erasure.commitChange(this::createEdits, commitRecord)
+                    : context.getCuts().commitSchemaChange(this::createEdits, commitRecord);
         } catch (ReplayRequiredException e) {
             return new CommitResult.Refused(RefusalReason.STALE_CATALOG, "a snapshot has changed since the last read");
         }
+    }
+
+    private List<CatalogEdit> createEdits(Catalog latest) {
+        checkCatalog(latest);
+        if (needsReplay(latest)) {
+            throw new ReplayRequiredException();
+        }
+        catalog = latest;
+        return terms.editSource == null ? List.of() : terms.editSource.apply(latest);
     }
 
     private CommitRequest createRequest(List<Part> parts, List<CommitCondition> conditions, long committedVersion) {
@@ -213,6 +214,9 @@ final class CommitRunner {
                 .setReservation(reservation);
         CommitRequests.addWrittenKeys(request, parts);
         terms.writtenKeys.forEach(request::addWrittenKeys);
+        if (terms.erasure instanceof ErasureCommit erasure) {
+            erasure.listWrittenKeys().forEach(request::addWrittenKeys);
+        }
         conditions.forEach(request::addCondition);
         terms.registers.forEach(request::addRegister);
         createOutcomes.apply(committedVersion).forEach(request::addOutcome);

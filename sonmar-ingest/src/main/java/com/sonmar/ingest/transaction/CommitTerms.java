@@ -25,13 +25,21 @@ final class CommitTerms {
     @Nullable
     Function<Catalog, List<CatalogEdit>> editSource;
 
+    /** Null unless the commit deletes archived rows. */
+    @Nullable
+    ErasureCommit erasure;
+
     boolean isEmpty() {
         return !hasEffect() && conditionSource == null && writtenKeys.isEmpty() && catalogChecks.isEmpty();
     }
 
     /** Returns whether the commit has an effect even without rows. */
     boolean hasEffect() {
-        return !registers.isEmpty() || editSource != null;
+        return !registers.isEmpty() || changesCatalog();
+    }
+
+    boolean changesCatalog() {
+        return editSource != null || erasure != null;
     }
 
     List<CommitCondition> createConditions() {

@@ -32,7 +32,7 @@ record TransactionCommit(
             return runAtFreshCut(_ -> legacyOutcome);
         }
         // A duplicate need not block the catalog.
-        if ((terms.editSource != null || history.isKnownRetry()) && history.lookUpKeys()) {
+        if ((terms.changesCatalog() || history.isKnownRetry()) && history.lookUpKeys()) {
             return runAtFreshCut(cut -> getRecordedOutcome(cut, reportedWriteCount));
         }
         List<Long> rowCounts = List.of();
@@ -85,7 +85,7 @@ record TransactionCommit(
         if (byteCount > 0) {
             permit.acquireWindow(byteCount);
         }
-        if (byteCount == 0 || terms.editSource != null || tables.stream().anyMatch(BufferedChanges::isConditional)) {
+        if (byteCount == 0 || terms.changesCatalog() || tables.stream().anyMatch(BufferedChanges::isConditional)) {
             // It may wait for workers, for the catalog and for other writers, which must not delay plain appends.
             permit.close();
         }

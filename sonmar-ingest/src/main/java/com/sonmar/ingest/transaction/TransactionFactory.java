@@ -1,5 +1,6 @@
 package com.sonmar.ingest.transaction;
 
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -14,19 +15,21 @@ import com.sonmar.ingest.mutation.StatementCombiner;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Begins the transactions of one gateway. Thread-safe. */
 public final class TransactionFactory {
     private final WriteContext context;
     private final StatementCombiner combiner;
 
-    public TransactionFactory(EvaluationServices services, Settings settings) {
+    public TransactionFactory(EvaluationServices services, @Nullable ArchiveEraser eraser, Settings settings) {
         context = new WriteContext(
                 services,
                 new GroupCommitter(services.log()),
                 new KeyLocks(),
                 WriteMemoryPool.createForReplays(settings),
-                settings.get(IngestSettings.CONFLICT_TIMEOUT));
+                settings.get(IngestSettings.CONFLICT_TIMEOUT),
+                eraser);
         combiner = new StatementCombiner(
                 context.replayMemory(),
                 group -> new CommitRunner(context, List.of(group), new CommitTerms(), _ -> Map.of()).runCommit());

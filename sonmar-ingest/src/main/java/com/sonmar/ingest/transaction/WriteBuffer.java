@@ -2,6 +2,8 @@ package com.sonmar.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.erasure.ErasureRequest;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -11,6 +13,7 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.mutation.BufferedRows;
 import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
+import com.sonmar.ingest.mutation.ErasingWrite;
 import com.sonmar.ingest.mutation.EvaluationServices;
 import com.sonmar.ingest.mutation.KeyedStatement;
 import com.sonmar.ingest.mutation.OverlaidScan;
@@ -20,6 +23,7 @@ import com.sonmar.ingest.mutation.TargetScan;
 import com.sonmar.ingest.mutation.UnconditionalWrite;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -112,6 +116,22 @@ final class WriteBuffer {
         return write;
     }
 
+    /** Evaluates an UPDATE or DELETE of an append-only table, whose scans apart from the target's see the buffered rows. */
+    ErasingWrite addErasingStatement(int stepIndex, WriteCommand overlaid, CutEvaluator cut, Archive archive) {
+        openWrite = null;
+        WriteCommand command = StatementRows.replaceTargetScan(overlaid, scan -> overlayScan(scan, stepIndex, cut));
+        BufferedRows rows = getRows(command.table());
+        ErasingWrite write = ErasingWrite.evaluateStatement(command, cut, rows.listParts(), archive, memory);
+        rows.addWrite(stepIndex, write);
+        return write;
+    }
+
+    List<ErasureRequest> listErasures() {
+        return rowsByTableId.values().stream()
+                .flatMap(rows -> ErasingWrite.createRequest(rows.listErasingWrites()).stream())
+                .toList();
+    }
+
     /** Returns the rows of {@code scan} after the buffered writes, and forbids a replay of those before {@code endIndex}. */
     PlanNode overlayScan(PlanNode.Scan scan, int endIndex, CutEvaluator cut) {
         if (!hasWrites(scan.table().id())) {
@@ -120,7 +140,7 @@ final class WriteBuffer {
         openWrite = null;
         BufferedRows rows = getRows(scan.table());
         rows.markObserved(endIndex);
-        return OverlaidScan.createPlan(scan, rows.listParts(), cut);
+        return OverlaidScan.createPlan(scan, rows, cut);
     }
 
     void emptyTable(int stepIndex, long tableId) {

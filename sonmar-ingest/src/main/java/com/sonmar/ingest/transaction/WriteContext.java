@@ -1,11 +1,14 @@
 package com.sonmar.ingest.transaction;
 
+import com.sonmar.archive.erasure.ArchiveEraser;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.ingest.append.GroupCommitter;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.mutation.EvaluationServices;
 import com.sonmar.log.LogClient;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the transactions of one gateway share.
@@ -17,7 +20,17 @@ record WriteContext(
         GroupCommitter groupCommitter,
         KeyLocks keyLocks,
         WriteMemoryPool replayMemory,
-        Duration conflictTimeout) {
+        Duration conflictTimeout,
+        @Nullable ArchiveEraser eraser) {
+    /** Throws SQLSTATE 0A000 if the write service has no access to the archive. */
+    ArchiveEraser getEraser() {
+        if (eraser == null) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "UPDATE and DELETE of an append-only table need access to its archive");
+        }
+        return eraser;
+    }
+
     LogClient getLog() {
         return services.log();
     }

@@ -89,6 +89,11 @@ final class FromBinder {
 
     /** Scans the table's columns, the hidden ones, and then those that were added after the enclosing view was defined. */
     Source bindScan(TableDefinition table, @Nullable Alias alias) {
+        return bindScan(table, alias, List.of());
+    }
+
+    /** Like {@link #bindScan(TableDefinition, Alias)}. The relation ends with {@code unnamedColumns}, which the scope lacks. */
+    Source bindScan(TableDefinition table, @Nullable Alias alias, List<HiddenColumn> unnamedColumns) {
         int columnCount = table.columns().size();
         TableDefinition storedTable = context.getNamedRelations().getStoredTable(table);
         List<Integer> addedIndexes = IntStream.range(
@@ -98,7 +103,8 @@ final class FromBinder {
         List<Integer> indexes = Streams.concat(
                         IntStream.range(0, columnCount).boxed(),
                         Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex),
-                        addedIndexes.stream())
+                        addedIndexes.stream(),
+                        unnamedColumns.stream().map(HiddenColumn::getIndex))
                 .toList();
         Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(storedTable, indexes));
         List<Expression> columns = scan.getColumns();

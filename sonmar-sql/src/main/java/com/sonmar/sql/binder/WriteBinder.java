@@ -2,6 +2,7 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -14,7 +15,6 @@ import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.syntax.ExpressionNode;
-import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryBody;
@@ -79,10 +79,14 @@ final class WriteBinder {
     }
 
     BoundStatement bindUpdate(UpdateNode update) {
-        FromBinder.Source scan = scanKeyedTable("UPDATE", update.from());
+        FromBinder.Source target = scanTarget();
+        FromBinder.Source scan = new FromBinder(environment).appendItems(target, update.from());
         RowSource rows = filterRows(scan, update.where());
         ExpressionBinder binder = new ExpressionBinder(environment, scan.scope(), Clause.UPDATE);
-        List<Expression> newRow = rows.resolveAll(bindAssignments(binder, update.assignments()));
+        List<Expression> newRow = new ArrayList<>(rows.resolveAll(bindAssignments(binder, update.assignments())));
+        if (!table.isKeyed()) {
+            newRow.addAll(listRowLocation(target));
+        }
         return new BoundStatement.Update(
                 table,
                 rows.getRelation().project(newRow).toPlan(),
@@ -90,10 +94,12 @@ final class WriteBinder {
     }
 
     BoundStatement bindDelete(DeleteNode delete) {
-        Relation rows = filterRows(scanKeyedTable("DELETE", delete.using()), delete.where())
+        FromBinder.Source target = scanTarget();
+        Relation rows = filterRows(new FromBinder(environment).appendItems(target, delete.using()), delete.where())
                 .getRelation();
-        List<Expression> key =
-                table.primaryKey().stream().map(rows.getColumns()::get).toList();
+        List<Expression> key = table.isKeyed()
+                ? table.primaryKey().stream().map(rows.getColumns()::get).toList()
+                : listRowLocation(target);
         return new BoundStatement.Delete(
                 table, rows.project(key).toPlan(), context.getParameters().build());
     }
@@ -175,17 +181,17 @@ final class WriteBinder {
     }
 
     /** The result starts with the table's columns. */
-    private FromBinder.Source scanKeyedTable(String command, List<FromItem> otherItems) {
-        if (!table.isKeyed()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    reference.offset(),
-                    "%s is not supported on table \"%s\", which is append-only because it has no primary key",
-                    command,
-                    table.name());
-        }
-        FromBinder binder = new FromBinder(environment);
-        return binder.appendItems(binder.bindScan(table, reference.alias()), otherItems);
+    private FromBinder.Source scanTarget() {
+        return new FromBinder(environment)
+                .bindScan(table, reference.alias(), table.isKeyed() ? List.of() : List.of(HiddenColumn.ROW_IDENTITY));
+    }
+
+    /** Returns what locates a row of a table without a primary key: its identity, and its time if the table has a time column. */
+    private List<Expression> listRowLocation(FromBinder.Source target) {
+        List<Expression> columns = target.relation().getColumns();
+        return table.timeColumn() instanceof Integer timeColumn
+                ? List.of(columns.getLast(), columns.get(timeColumn))
+                : List.of(columns.getLast());
     }
 
     private RowSource filterRows(FromBinder.Source scan, @Nullable ExpressionNode where) {

@@ -19,11 +19,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An import or retention keeps the views of other times, although its files span many days. */
+/** An import or retention keeps the views of other times, although its files span many days. An erasure keeps all views. */
 class ContentChangeTest {
     private static final String RECENT_PANEL =
             "SELECT count(*), sum(quantity) FROM facts WHERE t > now() - interval '5 days'";
@@ -94,6 +95,29 @@ class ContentChangeTest {
                 directory);
 
         assertThat(checker.explainRefresh(RECENT_PANEL)).contains("a view was refreshed");
+        checkPanels();
+    }
+
+    @Test
+    void erasuresKeepTheViewsOfTheirTimes() throws SQLException {
+        createTable(false);
+        String firstToken = checker.runRefresh(RECENT_PANEL).cutToken();
+        for (String statement : List.of(
+                "DELETE FROM facts WHERE quantity = 1",
+                "INSERT INTO facts (id, t, quantity) VALUES (2000, now(), 2), (2001, NULL, 2), (2002, now() - interval '1 day', 3)",
+                "DELETE FROM facts WHERE quantity = 2",
+                "UPDATE facts SET t = t + interval '3 days', quantity = 9 WHERE quantity = 3",
+                "DELETE FROM facts WHERE t < now() - interval '39 days'")) {
+            checker.execute(statement);
+            if (!statement.startsWith("INSERT")) {
+                assertThat(checker.explainRefresh(RECENT_PANEL)).as(statement).contains("a view was refreshed");
+                checkPanels();
+                checker.checkRefresh("SELECT quantity, count(*), min(id) FROM facts GROUP BY 1 ORDER BY 1");
+            }
+        }
+        for (String panel : PANELS) {
+            checker.checkRerun(panel, firstToken);
+        }
         checkPanels();
     }
 

@@ -1,6 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -8,7 +7,6 @@ import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.IntegerRange;
-import com.sonmar.archive.RowGroup;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -56,7 +54,7 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
     }
 
     private ArchiveFile aggregateFile(TableDefinition table, ArchiveFile file, List<Target> targets, TimeRanges times) {
-        checkState(file.deletionVector() == null, "file %s of an append-only table has deleted rows", file.path());
+
         List<Integer> columns = Stream.concat(
                         Stream.of(requireNonNull(table.timeColumn())),
                         targets.stream()
@@ -71,10 +69,12 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                 .toList();
         List<Consumer<Batch>> sinks =
                 executors.stream().map(FragmentExecutor::createSink).toList();
-        for (RowGroup rowGroup : reader.listRowGroups(table, file, TimeColumn.toBounds(table, times))) {
-            reader.readRowGroup(table, file, rowGroup, columns)
-                    .forEachRemaining(rows -> sinks.forEach(sink -> sink.accept(rows.batch())));
-        }
+        reader.readLiveRows(
+                table,
+                file,
+                TimeColumn.toBounds(table, times),
+                columns,
+                rows -> sinks.forEach(sink -> sink.accept(rows)));
         for (int index = 0; index < targets.size(); index++) {
             executors.get(index).finish(Runnable::run).forEach(targets.get(index)::addCells);
         }

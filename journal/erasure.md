@@ -1,0 +1,43 @@
+# UPDATE and DELETE without a primary key
+
+## Problem
+
+A retailer must erase one customer's events, and take back a bad batch. Append-only tables refused both. They carry the main job, so their read path must not get
+slower for it, and one `DELETE` must not restart the dashboards: a cold start takes more than a minute at 1M events/s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Delete records in the log, as on a keyed table, with the row's identity as its key | Rejected. Each file scan would need the tails, which scanners do not have. Cubes and summaries add the log to states that cannot subtract. The erased values would be logged once more, and deleting a day would write a record for each row. |
+| A predicate in the catalog, which every reader applies | Rejected. Iceberg readers would not see it, a predicate with a join has no stable meaning, and each scan pays until the purge. |
+| Rewrite the files in the statement | Rejected as the first step. One row costs a file of 2M rows, and a batch of requests rewrites each file many times. |
+| Deletion vectors in a snapshot that the transaction commits, and a later rewrite | **Chosen.** Scans and Iceberg readers already apply the vectors, and a pending catalog change already commits with log records. |
+
+## The commit
+
+1. The statement runs at a cut, and collects the identity and time of each row. An `UPDATE` buffers its new rows as any insert does.
+2. At the commit, the gateway has the table tiered if one of those rows is only in the log. So no tail ever has an erased row, and no reader of the log changes.
+3. It takes the table's erasure lease, finds the rows in the head snapshot by their times and identities, and writes the next snapshot.
+4. That pointer is a pending catalog change, and the transaction's commit record is its barrier.
+
+Identities survive tiering and compaction, so after a concurrent commit only the new files are searched, and the snapshot is written again. A missing row is the only conflict.
+A statement whose count the client has not seen then runs again under the lease; anything else fails with `40001`.
+
+A `DELETE` by time would list billions of identities. The workers count its rows instead, with the highest offset in each bucket, and then count all rows from the earliest to the latest of
+those times. Equal counts prove that the statement selects a range, whatever its predicate is. The files within the range are dropped unread, and the offsets spare the rows that arrive after the cut.
+
+## Panels
+
+An import discards the views and partitions of its times. One customer's rows span all times, so that rule would make each erasure a cold start. The commit therefore copies up to 1M rows to a file beside the table.
+
+Define the new content at *any* log positions as the old content minus that copy, as a signed multiset. A row that lies beyond the positions counts as -1 until the log adds it. Then every
+change set stays valid. A view subtracts the aggregate of the copy in its next step, and a partition takes it as a removal segment, which the next rewrite cancels by value. Append-only segments have no
+identity column; adding one would cost memory on every table.
+
+Cubes and summaries cannot subtract a minimum, so they lose the affected times and days, and compute them again.
+
+## The bytes
+
+The tiering task records two steps in the snapshot's erasure log. It purges the files once for all erasures of `tiering.purge-delay`. It records the removal only after it has checked the stored snapshots, the log's trim positions
+and the offloaded segments, and has swept the table: an attempt that lost a conflict leaves copies that nothing refers to.

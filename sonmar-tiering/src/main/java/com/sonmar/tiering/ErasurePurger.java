@@ -1,0 +1,189 @@
+package com.sonmar.tiering;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.erasure.ErasureLog;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.log.ShardPositions;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TableHistory;
+import com.sonmar.tiering.summary.SummaryMaintainer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Removes the bytes of one table's erased rows, and records that in its {@link ErasureLog}. Each step may be repeated after a crash. */
+final class ErasurePurger {
+    private final TieringContext context;
+    private final SummaryMaintainer.TableAccess access;
+    private final Compactor compactor;
+    private final ObjectCollector collector;
+    private final BiConsumer<TableEntry, SnapshotChange> committer;
+
+    /** A snapshot all of whose erasures are removed; 0 stands for none. */
+    private volatile long completeSnapshotId;
+
+    /** {@code committer} skips a change that does not apply to the head. */
+    ErasurePurger(
+            TieringContext context,
+            SummaryMaintainer.TableAccess access,
+            Compactor compactor,
+            ObjectCollector collector,
+            BiConsumer<TableEntry, SnapshotChange> committer) {
+        this.context = context;
+        this.access = access;
+        this.compactor = compactor;
+        this.collector = collector;
+        this.committer = committer;
+    }
+
+    /** Runs the steps that are due. */
+    void advanceErasures() {
+        TableEntry head = access.getCachedHead();
+        if (head.definition().isKeyed() || head.getSnapshotId() == completeSnapshotId) {
+            return;
+        }
+        List<ErasureLog.Entry> pending = listPendingEntries(head);
+        long dueMillis = getNowMillis()
+                - context.settings().get(TieringSettings.PURGE_DELAY).toMillis();
+        if (pending.isEmpty()) {
+            completeSnapshotId = head.getSnapshotId();
+            return;
+        }
+        if (pending.stream().anyMatch(entry -> entry.purge() == null && entry.commitMillis() <= dueMillis)) {
+            purgeFiles();
+        }
+        recordRemovals();
+    }
+
+    /** Rewrites the files that have deleted rows now, if an erasure needs that and the table is not paused. */
+    void purgeFiles() {
+        record Start(TableEntry entry, long sequenceNumber, Set<String> paths) {}
+        if (!(access.runOnHead(head -> {
+                            if (listPendingEntries(head).stream().allMatch(entry -> entry.purge() != null)) {
+                                return Optional.<Start>empty();
+                            }
+                            ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
+                            return Optional.of(new Start(
+                                    head,
+                                    snapshot.getSequenceNumber(),
+                                    snapshot.streamFilesWithDeletedRows()
+                                            .map(ArchiveFile::path)
+                                            .collect(Collectors.toSet())));
+                        })
+                        .orElse(null)
+                instanceof Start start)) {
+            return;
+        }
+        boolean isDone = false;
+        while (!isDone) {
+            isDone = access.runOnHead(head -> head.tieringPaused()
+                    || !hasSameTruncateVersion(head, start.entry)
+                    || runPurgePass(head, start.paths, start.sequenceNumber));
+        }
+    }
+
+    /** Records the erasures whose rows neither a stored snapshot nor the log has any more. */
+    void recordRemovals() {
+        TableEntry head = access.getCachedHead();
+        List<ErasureLog.Entry> purged = listPendingEntries(head).stream()
+                .filter(entry -> entry.purge() != null)
+                .toList();
+        if (purged.isEmpty()) {
+            return;
+        }
+        List<TableEntry> storedEntries = context.backups().readBackedUpHistory().stream()
+                .filter(history -> history.tableId() == head.definition().id())
+                .flatMap(history -> Streams.concat(
+                        history.expired().values().stream(),
+                        history.retained().stream(),
+                        history.saved().stream().map(TableHistory.SavedEntry::entry)))
+                .filter(entry -> hasSameTruncateVersion(entry, head))
+                .toList();
+        Supplier<List<Long>> firstStoredPositions = Suppliers.memoize(() -> readFirstStoredPositions(head));
+        Set<Long> removedNumbers = purged.stream()
+                .filter(entry -> storedEntries.stream().noneMatch(entry::isReferencedBy)
+                        && ShardPositions.isAtLeast(
+                                firstStoredPositions.get(),
+                                requireNonNull(entry.purge()).positions()))
+                .map(ErasureLog.Entry::sequenceNumber)
+                .collect(Collectors.toSet());
+        if (!removedNumbers.isEmpty()) {
+            // A round, a compaction or an erasure that did not commit may have left a copy of the rows.
+            collector.sweepObjects();
+            long nowMillis = getNowMillis();
+            access.runOnHead(latest -> {
+                if (hasSameTruncateVersion(latest, head)) {
+                    committer.accept(
+                            latest,
+                            new SnapshotChange.ErasureProgress(entry -> removedNumbers.contains(entry.sequenceNumber())
+                                    ? entry.withRemoval(nowMillis)
+                                    : entry));
+                }
+                return latest;
+            });
+        }
+    }
+
+    /** Returns false if it has rewritten some of {@code paths}. While cells still count the rows, the next run records the purge. */
+    private boolean runPurgePass(TableEntry head, Set<String> paths, long maxSequenceNumber) {
+        ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
+        List<List<ArchiveFile>> jobs = snapshot.streamFilesWithDeletedRows()
+                .filter(file -> paths.contains(file.path()))
+                .limit(context.writerPool().getThreadCount())
+                .map(List::of)
+                .toList();
+        compactor.writeChange(head, jobs).ifPresent(change -> committer.accept(head, change));
+        if (jobs.isEmpty()
+                && context.archive().loadSummaries(head).changedDays().isEmpty()) {
+            ErasureLog.Purge purge = new ErasureLog.Purge(
+                    snapshot.getSequenceNumber() + 1,
+                    getNowMillis(),
+                    context.archive().loadCoverage(head).positions());
+            committer.accept(
+                    head,
+                    new SnapshotChange.ErasureProgress(
+                            entry -> entry.purge() == null && entry.sequenceNumber() <= maxSequenceNumber
+                                    ? entry.withPurge(purge)
+                                    : entry));
+        }
+        return jobs.isEmpty();
+    }
+
+    /** Returns, for each shard, a position before which neither the log nodes nor the object store have an entry of the table. */
+    private List<Long> readFirstStoredPositions(TableEntry table) {
+        return TaskGroup.mapConcurrently(
+                IntStream.range(0, context.log().getShardCount()).boxed().toList(),
+                LogOffloader.SHARD_PARALLELISM,
+                shard -> Math.min(
+                        Futures.getResult(context.log().readTrimPosition(shard)),
+                        context.offloadStore()
+                                .findFirstStoredPosition(
+                                        shard, table.definition().id())));
+    }
+
+    private List<ErasureLog.Entry> listPendingEntries(TableEntry table) {
+        return context.archive().loadErasures(table).entries().stream()
+                .filter(entry -> entry.removalMillis() == null)
+                .toList();
+    }
+
+    private long getNowMillis() {
+        return context.metadata().getClock().millis();
+    }
+
+    /** Sequence numbers restart at a TRUNCATE. */
+    private static boolean hasSameTruncateVersion(TableEntry first, TableEntry second) {
+        return first.definition().truncateVersion() == second.definition().truncateVersion();
+    }
+}
