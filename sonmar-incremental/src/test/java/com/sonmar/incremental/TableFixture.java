@@ -1,6 +1,7 @@
 package com.sonmar.incremental;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
@@ -62,6 +63,7 @@ import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
+import com.sonmar.union.tail.SharedLogReader;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import com.sun.net.httpserver.Filter;
@@ -71,6 +73,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +105,7 @@ public final class TableFixture implements AutoCloseable {
     private static final List<String> CHANNELS = List.of("web", "app", "store", "phone", "mail");
 
     private final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
+    private final SharedLogReader sharedLog = new SharedLogReader(log);
     private final HttpServer objectServer;
     private final Archive archive;
     private final TailStore tails;
@@ -131,7 +135,7 @@ public final class TableFixture implements AutoCloseable {
         SpillableMemory memory = new SpillableMemory(offHeapBytes, directory);
         ArchiveReader reader = new ArchiveReader(archive.getStore(), 0.01);
         KeyLocator locator = new KeyLocator(reader, memory, Settings.DEFAULTS);
-        tails = new TailStore(log, archive, memory);
+        tails = new TailStore(sharedLog, archive, memory);
         columnCache = new ColumnCache(reader, Settings.DEFAULTS, directory);
         context = new StoreContext(
                 new TableSnapshots(archive, () -> catalog),
@@ -162,6 +166,20 @@ public final class TableFixture implements AutoCloseable {
                     false));
         }
         catalog = new Catalog(1, 1, entries);
+    }
+
+    /** Serves the tails from long polls from now on, as a worker does. */
+    public void pollShards() {
+        sharedLog.setOwnedShards(IntStream.range(0, SHARD_COUNT).boxed().collect(Collectors.toSet()));
+    }
+
+    /** Waits until the polls have received all entries. The last one of each shard must be newer than its first poll. */
+    public void waitUntilPolled() {
+        long unusedTableId = -1;
+        long[] ends = getPositions().values();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> IntStream.range(0, SHARD_COUNT)
+                        .allMatch(shard -> sharedLog.findTableEnd(unusedTableId, shard, 0, ends[shard]) < ends[shard]));
     }
 
     /** Returns a row whose other values are random. */
@@ -361,6 +379,7 @@ public final class TableFixture implements AutoCloseable {
 
     @Override
     public void close() {
+        sharedLog.close();
         context.scheduler().close();
         columnCache.close();
         archive.getStore().close();

@@ -1,5 +1,6 @@
 package com.sonmar.log;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The reading part of a {@link LogClient}. */
@@ -14,4 +15,20 @@ public interface LogReader {
 
     /** Reads committed data entries. It fails with SQLSTATE 72000 if {@code fromPosition} has been trimmed. */
     CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /**
+     * Returns a position from {@code start} to the committed {@code end}, after which that range of {@code shard} has no entry of the table.
+     * It uses only the entries that this reader has already received.
+     */
+    default long findTableEnd(long tableId, int shard, long start, long end) {
+        return end;
+    }
+
+    /**
+     * Completes with true once this reader has received an entry of the table at or after its shard's position in {@code starts}. A reader
+     * that polls no shard never does, so the caller completes the result at a timeout.
+     */
+    default CompletableFuture<Boolean> watchTable(long tableId, List<Long> starts) {
+        return new CompletableFuture<>();
+    }
 }

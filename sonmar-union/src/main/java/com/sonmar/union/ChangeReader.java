@@ -8,20 +8,24 @@ import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.keyed.KeyRanges;
+import com.sonmar.log.LogReader;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -88,6 +92,18 @@ public final class ChangeReader {
                 rows,
                 candidates,
                 files -> versions.readVersions(table.definition(), files, unresolved, columns, excessListener));
+    }
+
+    /** See {@link LogReader#findTableEnd}. */
+    public long findTableEnd(long tableId, LogRange range) {
+        return tails.getLog().findTableEnd(tableId, range.shard(), range.start(), range.end());
+    }
+
+    /** Returns false unless an entry of the table at or after {@code starts} arrives within {@code timeout}. */
+    public boolean awaitEntry(long tableId, List<Long> starts, Duration timeout) {
+        return Futures.getResult(tails.getLog()
+                .watchTable(tableId, starts)
+                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */

@@ -1,8 +1,6 @@
 package com.sonmar.incremental.segment;
 
-import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
@@ -11,11 +9,13 @@ import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,15 +30,10 @@ final class ChangeLog {
     /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
     private static final int REQUIRED_BYTES_FACTOR = 5;
 
-    /** A request reads about this many rows in a millisecond. */
-    private static final int MAX_UNREAD_ROW_COUNT = Batch.TARGET_ROW_COUNT;
-
-    private static final Duration MIN_FOLLOW_INTERVAL = Duration.ofMillis(25);
-    private static final Duration MAX_FOLLOW_INTERVAL = Duration.ofSeconds(2);
-
     private final StoreSource source;
     private final ChangeSetReader reader;
     private final ChangeReads appends;
+    private final LongAdder requestCount = new LongAdder();
 
     /** Runs repairs and merges, each of which would make the other start over. */
     private final SingleFlight rewrites = new SingleFlight();
@@ -83,7 +78,16 @@ final class ChangeLog {
     }
 
     Positions getEnd() {
-        return sets.getLast().window().end();
+        return getLastSet().window().end();
+    }
+
+    ChangeSet getLastSet() {
+        return sets.getLast();
+    }
+
+    /** Returns how many calls of {@link #planReads} have needed changes. */
+    long getRequestCount() {
+        return requestCount.sum();
     }
 
     long getSizeInBytes() {
@@ -99,27 +103,21 @@ final class ChangeLog {
 
     /** Reads the changes up to the committed {@code positions}, and those that other callers wait for. */
     void readUpTo(Positions positions) {
-        appends.readUpTo(positions);
+        appends.readUpTo(positions, positions);
     }
 
-    /**
-     * Reads the log's new changes unless a request has just done so, and returns when to call it again: soon enough that a request finds
-     * few unread rows.
-     */
-    Duration followLog(Supplier<Positions> committed) {
-        ChangeSet last = sets.getLast();
-        long elapsedNanos = System.nanoTime() - last.createdNanos();
-        if (elapsedNanos < MIN_FOLLOW_INTERVAL.toNanos()) {
-            return MIN_FOLLOW_INTERVAL;
+    /** Like {@link #readUpTo}, but the chain may end earlier if the rest is known to have only other tables' entries. */
+    void readEntriesBefore(Positions positions) {
+        Positions end = getEnd();
+        if (positions.isAtOrBefore(end)) {
+            return;
         }
-        readUpTo(committed.get());
-        long weight = sets.getLast().window().equals(last.window())
-                ? 0
-                : sets.getLast().getWeight();
-        return Duration.ofNanos(Math.clamp(
-                LongMath.saturatedMultiply(elapsedNanos / Math.max(1, weight), MAX_UNREAD_ROW_COUNT),
-                MIN_FOLLOW_INTERVAL.toNanos(),
-                MAX_FOLLOW_INTERVAL.toNanos()));
+        long[] required = end.values().clone();
+        for (LogRange range : end.listRanges(positions, source.getShards())) {
+            required[range.shard()] =
+                    source.getContext().changes().findTableEnd(source.getTable().id(), range);
+        }
+        appends.readUpTo(new Positions(required), positions);
     }
 
     private synchronized boolean appendSet(ChangeSet set) {
@@ -140,7 +138,8 @@ final class ChangeLog {
         }
         LogWindow span =
                 new LogWindow(from.positions().min(to), from.positions().max(to));
-        readUpTo(span.end());
+        requestCount.increment();
+        readEntriesBefore(span.end());
         List<ChangeSet> chain = sets;
         while (!isComplete(chain, span, columns, from.times())) {
             TableCut cut = source.getCut();

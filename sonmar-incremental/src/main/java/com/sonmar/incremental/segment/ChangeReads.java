@@ -38,13 +38,17 @@ final class ChangeReads {
         requestedEnd = new AtomicReference<>(chainEnd.get());
     }
 
-    /** Returns once the chain has reached the committed {@code positions}. Throws the failure of a read that it has started. */
-    void readUpTo(Positions positions) {
+    /**
+     * Returns once the chain has reached {@code positions}. Throws the failure of a read that it has started.
+     *
+     * @param cut committed; such a read ends there or later, and so does not end before {@code positions}
+     */
+    void readUpTo(Positions positions, Positions cut) {
         while (!positions.isAtOrBefore(chainEnd.get())) {
             List<Read> reads = requireNonNull(running.get());
             Positions start =
                     reads.isEmpty() ? chainEnd.get() : reads.getLast().window.end();
-            Positions end = requireNonNull(requestedEnd.accumulateAndGet(positions, Positions::max))
+            Positions end = requireNonNull(requestedEnd.accumulateAndGet(cut, Positions::max))
                     .max(start);
             if (positions.isAtOrBefore(start) || reads.size() == MAX_RUNNING_COUNT) {
                 if (!reads.isEmpty()) {

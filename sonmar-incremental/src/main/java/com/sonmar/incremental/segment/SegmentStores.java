@@ -365,10 +365,11 @@ public final class SegmentStores implements AutoCloseable {
     /** Runs until the store is closed or falls idle, its table's key changes, or a step keeps failing. */
     private void maintainStore(Key key, SegmentStore store) {
         StoreMaintenance maintenance = new StoreMaintenance(store);
+        ChangeFollower follower = new ChangeFollower(store, committedPositions);
         try (store;
                 TaskGroup loops = new TaskGroup(Integer.MAX_VALUE)) {
             loops.submit(() -> repeatStep(MERGE_INTERVAL, store.getChanges()::mergeSets));
-            loops.submit(() -> repeatStep(Duration.ZERO, () -> followLog(store)));
+            loops.submit(() -> repeatStep(Duration.ZERO, () -> followLog(store, follower)));
             loops.submit(() -> repeatStep(IDLE_TIMEOUT, store.getSource().getDemand()::startPeriod));
             loops.submit(() -> repeatStep(STATISTICS_PERIOD, store.getSource().getFilters()::startPeriod));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
@@ -407,18 +408,17 @@ public final class SegmentStores implements AutoCloseable {
         }
     }
 
-    /** Returns when the next call is due. The store's other steps report a lasting failure. */
-    private void followLog(SegmentStore store) {
-        Duration delay = FOLD_INTERVAL;
+    /** The store's other steps report a lasting failure. */
+    private static void followLog(SegmentStore store, ChangeFollower follower) {
         try {
-            delay = store.getChanges().followLog(committedPositions);
+            follower.followLog();
         } catch (SonmarException e) {
             LOGGER.debug(
                     "Cannot read the changes of table {}: {}",
                     store.getSource().getTable().name(),
                     e.getMessage());
+            Futures.sleep(FOLD_INTERVAL);
         }
-        Futures.sleep(delay);
     }
 
     private boolean isIdle(SegmentStore store) {

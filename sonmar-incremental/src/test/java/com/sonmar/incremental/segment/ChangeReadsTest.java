@@ -54,8 +54,8 @@ class ChangeReadsTest {
     }
 
     private CompletableFuture<?> requestChanges(long position) {
-        return CompletableFuture.runAsync(
-                () -> reads.readUpTo(Positions.of(List.of(position))), Thread::startVirtualThread);
+        Positions positions = Positions.of(List.of(position));
+        return CompletableFuture.runAsync(() -> reads.readUpTo(positions, positions), Thread::startVirtualThread);
     }
 
     private static LogWindow createWindow(long start, long end) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +41,10 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     private final LogReader log;
     private final int maxShardBytes;
     private final ConcurrentMap<Integer, ShardPoller> pollers = new ConcurrentHashMap<>();
+    private final ConcurrentMap<Long, List<Watch>> watchesByTable = new ConcurrentHashMap<>();
     private volatile Set<Integer> ownedShards = Set.of();
+
+    private record Watch(List<Long> starts, CompletableFuture<Boolean> arrival) {}
 
     public SharedLogReader(LogReader log) {
         this.log = log;
@@ -79,6 +83,32 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         return arrival.copy()
                 .completeOnTimeout(false, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenCompose(_ -> poller.readEntries(request));
+    }
+
+    @Override
+    public long findTableEnd(long tableId, int shard, long start, long end) {
+        ShardPoller poller = pollers.get(shard);
+        return poller == null || poller.end < end ? end : poller.findTableEnd(tableId, start, end);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> watchTable(long tableId, List<Long> starts) {
+        Watch watch = new Watch(starts, new CompletableFuture<>());
+        watchesByTable.merge(
+                tableId,
+                List.of(watch),
+                (watches, added) ->
+                        Stream.concat(watches.stream(), added.stream()).toList());
+        var _ = watch.arrival.whenComplete((_, _) -> watchesByTable.computeIfPresent(tableId, (_, watches) -> {
+            List<Watch> others = watches.stream()
+                    .filter(other -> other.arrival != watch.arrival)
+                    .toList();
+            return others.isEmpty() ? null : others;
+        }));
+        if (pollers.values().stream().anyMatch(poller -> poller.hasEntry(tableId, starts.get(poller.shard)))) {
+            watch.arrival.complete(true);
+        }
+        return watch.arrival;
     }
 
     @Override
@@ -140,6 +170,34 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
             return Optional.of(new ReadResult(found.reversed(), end));
         }
 
+        /** The poll has reached {@code rangeEnd}. */
+        synchronized long findTableEnd(long tableId, long rangeStart, long rangeEnd) {
+            for (DataEntry entry : entries.reversed()) {
+                if (entry.position() < rangeStart) {
+                    break;
+                }
+                if (entry.position() < rangeEnd && entry.tableId() == tableId) {
+                    return entry.position() + 1;
+                }
+            }
+            return Math.clamp(start, rangeStart, rangeEnd);
+        }
+
+        /** Returns whether a retained entry of the table is at or after {@code position}. */
+        synchronized boolean hasEntry(long tableId, long position) {
+            return position < end && findTableEnd(tableId, position, end) > Math.max(start, position);
+        }
+
+        private void notifyWatches(List<DataEntry> arrived) {
+            for (DataEntry entry : arrived) {
+                for (Watch watch : watchesByTable.getOrDefault(entry.tableId(), List.of())) {
+                    if (entry.position() >= watch.starts.get(shard)) {
+                        watch.arrival.complete(true);
+                    }
+                }
+            }
+        }
+
         private void pollShard(long position) {
             if (!ownedShards.contains(shard) || System.nanoTime() - lastUseNanos >= IDLE_TIMEOUT.toNanos()) {
                 stopPolling();
@@ -153,6 +211,7 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
                     return;
                 }
                 addEntries(position, result).complete(true);
+                notifyWatches(result.entries());
                 pollShard(result.nextPosition());
             });
         }

@@ -41,6 +41,10 @@ public final class TailStore {
         this.memory = memory;
     }
 
+    public LogReader getLog() {
+        return log;
+    }
+
     /** A tail holds rows as one definition of its table describes them. */
     private record Key(TableDefinition table, int shard) {}
 

@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
@@ -22,6 +23,7 @@ class SharedLogReaderTest {
     private static final long SMALL_TABLE_ID = 1;
     private static final long LARGE_TABLE_ID = 2;
     private static final LogPart SMALL_PART = new LogPart(0, SMALL_TABLE_ID, 1, new byte[1]);
+    private static final LogPart OTHER_PART = new LogPart(0, LARGE_TABLE_ID, 1, new byte[1]);
 
     private final InMemoryLogClient log = new InMemoryLogClient(1);
     private final AtomicInteger largeEntryCount = new AtomicInteger();
@@ -46,6 +48,52 @@ class SharedLogReaderTest {
                 return result;
             });
         }
+    }
+
+    @Test
+    void findsATablesLastEntryOnlyWithinThePolledPositions() {
+        try (SharedLogReader shared = new SharedLogReader(log)) {
+            log.commitParts(0, SMALL_PART, OTHER_PART);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 0, 2)).isEqualTo(2);
+            startPolling(shared);
+            log.commitParts(0, OTHER_PART, SMALL_PART, OTHER_PART, SMALL_PART);
+            await().until(() -> shared.findTableEnd(LARGE_TABLE_ID, 0, 5, 6) == 5);
+
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 0, 6)).isEqualTo(6);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 0, 5)).isEqualTo(4);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 4, 5)).isEqualTo(4);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 0, 3))
+                    .as("before the first poll")
+                    .isEqualTo(2);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 0, 1))
+                    .as("before the first poll")
+                    .isEqualTo(1);
+            assertThat(shared.findTableEnd(SMALL_TABLE_ID, 0, 6, 7))
+                    .as("beyond the last poll")
+                    .isEqualTo(7);
+        }
+    }
+
+    @Test
+    void completesAWatchOnlyForItsTableAndPositions() {
+        try (SharedLogReader shared = new SharedLogReader(log)) {
+            log.commitParts(0, SMALL_PART);
+            startPolling(shared);
+            CompletableFuture<Boolean> watch = shared.watchTable(SMALL_TABLE_ID, List.of(2L));
+
+            log.commitParts(0, SMALL_PART, OTHER_PART);
+            shared.watchTable(LARGE_TABLE_ID, List.of(0L)).join();
+            assertThat(watch).isNotDone();
+            assertThat(shared.watchTable(SMALL_TABLE_ID, List.of(1L))).isCompletedWithValue(true);
+
+            log.commitParts(0, SMALL_PART);
+            assertThat(watch.join()).isTrue();
+        }
+    }
+
+    private static void startPolling(SharedLogReader shared) {
+        shared.setOwnedShards(Set.of(0));
+        new TableLogReader(shared, SMALL_TABLE_ID, 0).readRange(0, 1, Long.MAX_VALUE, _ -> {});
     }
 
     @Test
