@@ -27,6 +27,9 @@ public final class TailStore {
     /** The open chunks of all tails. Their arrays take up to twice this much heap. */
     private static final long MAX_OPEN_BYTES = HeapLimit.OPEN_TAIL_CHUNKS.getBytes();
 
+    private static final int MAX_INLINE_ENTRY_COUNT = 4;
+    private static final long MAX_INLINE_NANOS = Duration.ofMillis(2).toNanos();
+
     private final LogReader log;
     private final Archive archive;
     private final SpillableMemory memory;
@@ -71,12 +74,19 @@ public final class TailStore {
         }
     }
 
-    /** Like {@link #getView} for each range. The reads from the log run concurrently. */
+    /**
+     * Like {@link #getView} for each range. The reads from the log run concurrently, except for the first short ones: on a busy host, the
+     * last of many threads starts later than those end.
+     */
     public List<TailView> getViews(TableEntry table, List<LogRange> ranges) {
+        long startNanos = System.nanoTime();
         try (TaskGroup reads = new TaskGroup(ranges.size())) {
             for (LogRange range : ranges) {
                 ShardTail tail = getTail(table, range.shard(), range.start());
-                if (tail.getView().getEndPosition() < range.end()) {
+                long unreadCount = range.end() - tail.getView().getEndPosition();
+                if (unreadCount <= MAX_INLINE_ENTRY_COUNT && System.nanoTime() - startNanos < MAX_INLINE_NANOS) {
+                    tail.readUpTo(range.end());
+                } else if (unreadCount > 0) {
                     reads.submit(() -> tail.readUpTo(range.end()));
                 }
             }
