@@ -15,7 +15,6 @@ import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.LogRange;
-import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +31,8 @@ public final class TailChanges {
     private final LogRange tail;
     private final List<Integer> columns;
     private final LongConsumer excessListener;
-    private final SignedRows rows = SignedRows.createEmpty();
+    private final List<TailChunk> chunks;
+    private final List<EncodedBatch> added = new ArrayList<>();
     private final List<KeyChanges> firstChanges = new ArrayList<>();
     private final List<Vector> leadingKeys = new ArrayList<>();
 
@@ -54,6 +54,7 @@ public final class TailChanges {
         this.excessListener = excessListener;
         this.table = table;
         this.tail = tail;
+        this.chunks = chunks;
         this.columns = columns;
         int index = BinarySearch.findPartitionPoint(
                 0, chunks.size(), chunk -> chunks.get(chunk).getLastPosition() < startPosition);
@@ -67,15 +68,14 @@ public final class TailChanges {
             }
             addRows(chunk, table.isKeyed() ? selectVersions(chunk, changedRows) : changedRows);
         }
-        removePreviousRows(chunks);
     }
 
     public int getShard() {
         return tail.shard();
     }
 
-    public SignedRows getRows() {
-        return rows;
+    public List<EncodedBatch> getAddedRows() {
+        return added;
     }
 
     /** Returns the changes that are their key's first beyond the snapshot, and so may supersede an archived row. */
@@ -105,7 +105,7 @@ public final class TailChanges {
             List<EncodedColumn> encoded = chunk.getScanColumns(columns);
             encoded.add((_, count, _) -> repeatShard(tail.shard(), count));
             encoded.add(chunk.getColumn(TailChunk.POSITION_COLUMN));
-            rows.added().add(new EncodedBatch(encoded, addedRows, addedRows.length));
+            added.add(new EncodedBatch(encoded, addedRows, addedRows.length));
         }
     }
 
@@ -133,7 +133,8 @@ public final class TailChanges {
         }
     }
 
-    private void removePreviousRows(List<TailChunk> chunks) {
+    /** Returns the tail rows that the changes remove. It is called at most once. */
+    public List<EncodedBatch> readRemovedRows() {
         long[] sortedRows = previousRows.build().sorted().toArray();
         RemovedRows removedRows = new RemovedRows(table, columns, tail.shard(), excessListener);
         for (int start = 0; start < sortedRows.length; ) {
@@ -156,7 +157,7 @@ public final class TailChanges {
             }
             start = end;
         }
-        rows.removed().addAll(removedRows.finishBatches());
+        return removedRows.finishBatches();
     }
 
     /** Returns those of {@code candidates} that are visible at some cut. */

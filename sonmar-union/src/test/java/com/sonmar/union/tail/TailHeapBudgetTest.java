@@ -16,7 +16,6 @@ import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.RowRun;
-import com.sonmar.union.SignedRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,13 +79,11 @@ class TailHeapBudgetTest {
                 }
             }
 
-            SignedRows changes = tails.get(index)
+            List<EncodedBatch> removed = tails.get(index)
                     .getView()
                     .readChanges(end - 1, List.of(0, 1), _ -> {})
-                    .getRows();
-            assertThat(toMap(changes.removed().stream()
-                            .map(EncodedBatch::decodeRows)
-                            .toList()))
+                    .readRemovedRows();
+            assertThat(toMap(removed.stream().map(EncodedBatch::decodeRows).toList()))
                     .isEqualTo(expectedRemovals);
             assertThat(tails.stream().mapToLong(ShardTail::getOpenBytes).sum()).isLessThanOrEqualTo(maxOpenBytes);
         }
