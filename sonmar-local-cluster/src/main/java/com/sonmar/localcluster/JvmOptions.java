@@ -77,7 +77,8 @@ final class JvmOptions {
             options.addAll(List.of(
                     "-XX:JavaPriority1_To_OSPriority=2",
                     "-XX:JavaPriority2_To_OSPriority=2",
-                    "-XX:JavaPriority5_To_OSPriority=0"));
+                    "-XX:JavaPriority5_To_OSPriority=0",
+                    "-XX:JavaPriority9_To_OSPriority=0"));
             if (role == Role.TIERING) {
                 options.addAll(List.of("-XX:JavaPriority5_To_OSPriority=2", "-XX:CompilerThreadPriority=2"));
             }
@@ -201,6 +202,8 @@ final class JvmOptions {
                                 "-XX:+UseG1GC",
                                 "-XX:ThreadPriorityPolicy=1",
                                 "-XX:JavaPriority5_To_OSPriority=13",
+                                // The collector's threads would otherwise take most cores from refreshes in each pause.
+                                "-XX:JavaPriority9_To_OSPriority=13",
                                 "-XX:CompilerThreadPriority=5"));
             // It serves mostly scans and tiering.
             case OBJECT_STORE ->
@@ -212,7 +215,8 @@ final class JvmOptions {
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=20",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority5_To_OSPriority=7"));
+                                "-XX:JavaPriority5_To_OSPriority=7",
+                                "-XX:JavaPriority9_To_OSPriority=7"));
         };
     }
 }
