@@ -47,7 +47,7 @@ final class IncrementalView {
 
     private final LongConsumer growthListener;
     private final ReentrantLock stateLock = new ReentrantLock(true);
-    private final CheckpointSchedule checkpoints = new CheckpointSchedule();
+    private final CheckpointSchedule checkpoints = new CheckpointSchedule(System::nanoTime);
     private final StepQueue steps = new StepQueue();
     private volatile Version version;
     private volatile boolean hasState;

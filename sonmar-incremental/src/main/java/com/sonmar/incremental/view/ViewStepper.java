@@ -241,6 +241,7 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
         } finally {
             if (outcome.hasOutput()) {
                 view.setTable(target, table);
+                view.getCheckpoints().recordStep(delta.summary().readRowCount());
             } else {
                 view.discardState();
             }

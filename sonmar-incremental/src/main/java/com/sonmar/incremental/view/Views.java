@@ -360,7 +360,7 @@ public final class Views {
     private void scheduleCheckpoint(IncrementalView view) {
         List<Member> standbys = peers.listStandbys(view.getPlacementKey());
         if (view.hasState()
-                && view.getCheckpoints().takeTurn(standbys)
+                && view.getCheckpoints().takeTurn(standbys, view.getSizeInBytes())
                 && (view.findReadAhead().isPresent() || !standbys.isEmpty())) {
             runInBackground(() -> {
                 if (!standbys.isEmpty()) {
