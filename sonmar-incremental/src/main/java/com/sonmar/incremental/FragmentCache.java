@@ -185,6 +185,11 @@ public final class FragmentCache implements AutoCloseable {
         restoreEnd.complete(true);
     }
 
+    /** See {@link Views#runWithStandbySteps}. */
+    public void runWithStandbySteps(Runnable action) {
+        views.runWithStandbySteps(action);
+    }
+
     /** See {@link Views#sendViews}. */
     public int sendViews(Member recipient, IntPredicate isSelected) {
         return views.sendViews(recipient, isSelected, committedPositions);

@@ -291,6 +291,26 @@ class FragmentCacheTest {
         });
     }
 
+    /** The second checkpoint has no groups, so the refresh is right only if a step has replaced it. */
+    @Test
+    void newStandbyStepsFromOneCheckpointToTheNext() {
+        String panel = "SELECT channel, count(store), sum(amount) FROM orders GROUP BY 1";
+        ViewPlan plan = tables.planView(panel, NOW);
+        RetractableTable state = plan.createAggregation().createTable();
+        byte[] emptyStates = BatchCodec.encodeTransient(state.getStates());
+        state.applyDelta(tables.scanTable(tables.getCut("orders"), plan.createStateFragment()), List.of());
+        worker.handleRequest(new CacheRequest.Checkpoint(
+                tables.getCut("orders"), plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+        writeRandomRows(NOW, 20);
+
+        worker.getCache()
+                .runWithStandbySteps(() -> worker.handleRequest(
+                        new CacheRequest.Checkpoint(tables.getCut("orders"), plan.getFragment(), emptyStates)));
+
+        checkRefresh(panel, NOW, tables.getPositions());
+        assertThat(outcomes).containsExactly(CacheOutcome.REFRESHED);
+    }
+
     /** Otherwise each refresh would scan for another seed, and send it. */
     @Test
     void seedBeyondTheStateLimitRejectsTheView() {

@@ -18,6 +18,7 @@ import com.sonmar.node.NodeContext;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.union.ChangeReader;
 import com.sonmar.union.tail.TailStore;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,12 @@ record WarmUp(
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RECENT_START_PERIOD = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration COMPILATION_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+    /** Fewer views send too few checkpoints to make the JVM compile anything. */
+    private static final int MIN_COMPILED_VIEW_COUNT = 200;
+
     private static final int MAX_CONCURRENT_LOAD_COUNT = 16;
 
     /** The errors of an outage of the object store, the log or a load. */
@@ -75,8 +82,9 @@ record WarmUp(
 
         Map<Member, WorkingSet> workingSets =
                 callPeers(peers, WorkerProtocol.GET_WORKING_SET, true, DESCRIPTION_TIMEOUT);
-        if (workingSets.values().stream()
-                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted())) {
+        boolean isRestoring = workingSets.values().stream()
+                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted());
+        if (isRestoring) {
             cache.restoreViews(
                     recovery,
                     shards,
@@ -107,12 +115,28 @@ record WarmUp(
                 .stream()
                 .mapToInt(Integer::intValue)
                 .sum();
+        if (viewCount >= MIN_COMPILED_VIEW_COUNT && !isRestoring) {
+            cache.runWithStandbySteps(WarmUp::awaitIdleCompiler);
+        }
         LOGGER.info(
                 "This worker is warm for shards {} after {} ms, with {} checkpoints from {} workers",
                 new TreeSet<>(shards),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 viewCount,
                 workingSets.size());
+    }
+
+    /** Returns once the JIT compiler has been busy for less than half of an interval, or at the timeout. */
+    private static void awaitIdleCompiler() {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long deadlineNanos = System.nanoTime() + COMPILATION_TIMEOUT.toNanos();
+        while (compiler != null && System.nanoTime() - deadlineNanos < 0) {
+            long startMillis = compiler.getTotalCompilationTime();
+            Futures.sleep(COMPILATION_CHECK_INTERVAL);
+            if (compiler.getTotalCompilationTime() - startMillis < COMPILATION_CHECK_INTERVAL.toMillis() / 2) {
+                return;
+            }
+        }
     }
 
     private void loadTails(long tableId, Set<Integer> shards) {

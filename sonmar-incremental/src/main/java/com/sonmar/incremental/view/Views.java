@@ -61,6 +61,7 @@ public final class Views {
     private final TableDemand demand = new TableDemand();
     private final ViewStepper stepper;
     private final ViewStarter starter;
+    private final StandbySteps standbySteps;
     private final Cache<IncrementalView, CacheOutcome> rejections = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakKeys()
@@ -79,6 +80,7 @@ public final class Views {
         registry = new ViewRegistry(maxStateBytes);
         viewCopies = new ViewCopies(maxStateBytes);
         stepper = new ViewStepper(peers, snapshots, pool, maxStateBytes);
+        standbySteps = new StandbySteps(stepper);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
     }
 
@@ -167,8 +169,18 @@ public final class Views {
     public CacheResult storeCheckpoint(CacheRequest.Checkpoint checkpoint) {
         IncrementalView.Version version = new IncrementalView.Version(
                 ViewPlan.create(checkpoint.fragment()).orElseThrow(), checkpoint.cut());
+        if (standbySteps.isEnabled()) {
+            registry.findView(version.plan().createKey(), version.plan())
+                    .filter(view -> view.getUsage() == IncrementalView.Usage.STANDBY)
+                    .ifPresent(view -> standbySteps.stepView(view, version));
+        }
         storeView(version, checkpoint.states(), IncrementalView.Usage.STANDBY);
         return stepper.preloadRows(version);
+    }
+
+    /** Enables {@link StandbySteps} while {@code action} runs. */
+    public void runWithStandbySteps(Runnable action) {
+        standbySteps.runWithSteps(action);
     }
 
     /** Adds a view that an earlier process has refreshed. */
