@@ -49,6 +49,7 @@ final class IncrementalView {
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule(System::nanoTime);
     private final StepQueue steps = new StepQueue();
+    private final WaitingRefreshes waitingRefreshes = new WaitingRefreshes();
     private volatile Version version;
     private volatile boolean hasState;
     private volatile long sizeInBytes;
@@ -100,7 +101,14 @@ final class IncrementalView {
     }
 
     StepQueue.Step addStep(Version target) {
-        return steps.addStep(this::getVersion, target);
+        waitingRefreshes.awaitEarlierRefreshes(target);
+        StepQueue.Step step = steps.addStep(this::getVersion, target);
+        waitingRefreshes.removeRefresh(target);
+        return step;
+    }
+
+    WaitingRefreshes getWaitingRefreshes() {
+        return waitingRefreshes;
     }
 
     boolean hasState() {
@@ -181,6 +189,7 @@ final class IncrementalView {
         TimeRanges current = version.plan.conditions().times();
         TimeRanges requested = target.plan.conditions().times();
         return usage == Usage.REFRESHED
+                && !waitingRefreshes.containsRefresh(target)
                 && sizeInBytes <= MAX_COPIED_BYTES
                 && !current.isEmpty()
                 && !requested.isEmpty()

@@ -146,7 +146,10 @@ public final class Views {
         }
         boolean isRepeated =
                 view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE || demand.recordFirstExecution(target.plan());
-        return runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
+        try (WaitingRefreshes.Entry _ =
+                view.hasState() ? null : view.getWaitingRefreshes().addRefresh(target)) {
+            return runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
+        }
     }
 
     /** Only a result with output keeps what {@code work} has reserved. */

@@ -16,17 +16,20 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,7 @@ class SharedViewTest {
 
     private final Random random = new Random(1);
     private final MemoryPool pool = new MemoryPool(1 << 26, 1 << 26, null);
+    private final List<TimeRanges> removedTimes = new CopyOnWriteArrayList<>();
     private final AtomicInteger callCount = new AtomicInteger();
     private volatile CompletableFuture<Boolean> release = CompletableFuture.completedFuture(true);
 
@@ -74,10 +78,41 @@ class SharedViewTest {
         }
     }
 
+    @Test
+    void refreshesThatAwaitTheFirstStateStepInTheOrderOfTheirWindows(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Views views = new Views(holdDeltas(worker), tables.getContext().snapshots(), pool, 1 << 20, _ -> {});
+            upsertRows(tables);
+            Positions positions = tables.getPositions();
+            release = new CompletableFuture<>();
+
+            List<Future<CacheOutcome>> refreshes = new ArrayList<>();
+            try {
+                for (int seconds : List.of(0, 7, 1, 6, 2, 5, 3, 4)) {
+                    long nowMicros = NOW + seconds * SECOND;
+                    refreshes.add(threads.submit(() -> checkRefresh(tables, views, nowMicros, positions)));
+                    await().until(() -> callCount.get() == 1);
+                }
+                await().until(() ->
+                        views.listViews().getFirst().getWaitingRefreshes().countRefreshes() == 8);
+            } finally {
+                release.complete(true);
+            }
+
+            assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh).hasOutput());
+            assertThat(removedTimes).hasSize(7).allMatch(times -> times.getLength() == SECOND);
+        }
+    }
+
     private CachePeers holdDeltas(CachePeers peers) {
         return Reflection.newProxy(CachePeers.class, (_, method, arguments) -> {
             if (arguments[0] instanceof CacheRequest.Delta delta) {
                 callCount.incrementAndGet();
+                if (delta.removal() instanceof CacheRequest.Removal removal) {
+                    removedTimes.add(removal.rows().times());
+                }
                 Futures.getResult(release);
                 return peers.computeDelta(delta, (MemoryBudget) arguments[1]);
             }
