@@ -49,8 +49,9 @@ record EventsEndpoint(SessionServices services) {
         try {
             CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
                             && Longs.tryParse(length) instanceof Long byteCount
-                            && byteCount <= MAX_RETAINED_BYTES
-                    ? writeAtCachedCatalog(upload, new BufferedInputStream(body))
+                            && byteCount >= 0
+&& byteCount <= MAX_RETAINED_BYTES
+                    ? writeAtCachedCatalog(upload, new BufferedInputStream(body, byteCount.intValue() + 1))
                     : writeBody(upload, body, readFreshCatalog(), _ -> {});
             long rowCount = outcome.rowCounts().getFirst();
             services.metrics().recordWrite(startNanos, rowCount);

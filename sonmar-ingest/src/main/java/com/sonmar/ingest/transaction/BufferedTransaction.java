@@ -298,7 +298,7 @@ final class BufferedTransaction implements WriteTransaction {
             builder = context.services().createPartBuilder(table, legacy.getRoutingSeed(), buffer.getMemory());
             buffer.addRows(stepCount, table, builder);
         }
-        ConstantRows rows = new ConstantRows(command, options);
+        ConstantRows rows = new ConstantRows(command, options, legacy != null);
         long rowCount;
         try {
             rowCount = rows.readRows(builder, cut, permit, buffer.getMemory());

@@ -1,4 +1,5 @@
 package com.sonmar.ingest.transaction;
+import com.google.common.hash.HashFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of a write that depends on no cut, which is a load or an INSERT of constants, and digests them. */
 final class ConstantRows {
+    /** The polynomials are coprime, so this is a CRC of 64 bits, which processors compute ten times as fast as SHA-256. */
+    private static final HashFunction INPUT_CHECKSUM = Hashing.concatenating(Hashing.crc32c(), Hashing.crc32());
+
     private final WriteCommand command;
     private final WriteOptions options;
     /** Null for an INSERT. */
@@ -33,11 +37,12 @@ final class ConstantRows {
     private long rowsHash;
     private @Nullable HashCode requestDigest;
 
-    ConstantRows(WriteCommand command, WriteOptions options) {
+    /** {@code hasLegacyKey} is whether a {@link LegacyWrite} has the write's key, and so a digest by SHA-256. */
+    ConstantRows(WriteCommand command, WriteOptions options, boolean hasLegacyKey) {
         this.command = command;
         this.options = options;
         input = command instanceof WriteCommand.Load load
-                ? new HashingInputStream(hasKey() ? Hashing.sha256() : Hashing.crc32c(), load.input())
+                ? new HashingInputStream(hasLegacyKey ? Hashing.sha256() : INPUT_CHECKSUM, load.input())
                 : null;
     }
 
