@@ -1,5 +1,8 @@
 package com.sonmar.metadata;
 
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import java.util.Set;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -36,6 +39,7 @@ public final class Catalog {
     private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
     private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
     private final Map<String, CatalogObject.Account> accountsByName = new LinkedHashMap<>();
+    private final Map<String, Schema> schemasByName = new LinkedHashMap<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
         this(
@@ -90,7 +94,7 @@ public final class Catalog {
         for (CatalogObject object : catalog.objectsById.values()) {
             if (object instanceof CatalogObject.Account account) {
                 catalog.accountsByName.put(account.name(), account);
-            }
+            } else if (object instanceof Schema schema) { catalog.schemasByName.put(schema.name(), schema); }
         }
         return catalog;
     }
@@ -179,6 +183,58 @@ public final class Catalog {
 
     public Optional<CatalogObject.Account> findAccount(String name) {
         return Optional.ofNullable(accountsByName.get(name));
+    }
+
+    public Optional<CatalogObject.Account> findAccount(long accountId) {
+        return objectsById.get(accountId) instanceof CatalogObject.Account account ? Optional.of(account) : Optional.empty();
+    }
+
+    /** Returns the access of a table or view, which is the default one if none is stored. */
+    public RelationAccess getAccess(long relationId) {
+        return objectsById.get(RelationAccess.toObjectId(relationId)) instanceof RelationAccess access
+                ? access
+                : new RelationAccess(relationId, CatalogObject.Account.ADMIN_ID, Set.of(), List.of());
+    }
+
+    public List<RelationAccess> listStoredAccesses() {
+        return listObjects(RelationAccess.class);
+    }
+
+    /** Returns {@code public} and then the stored schemas. */
+    public List<Schema> getSchemas() {
+        return Stream.concat(Stream.of(Schema.PUBLIC), schemasByName.values().stream()).toList();
+    }
+
+    public Optional<Schema> findSchema(String name) {
+        return Optional.ofNullable(name.equals(Schema.PUBLIC.name()) ? Schema.PUBLIC : schemasByName.get(name));
+    }
+
+    /** Returns the schema, or throws SQLSTATE 3F000. */
+    public Schema getSchema(String name) {
+        return findSchema(name).orElseThrow(() -> SqlState.INVALID_SCHEMA_NAME.toException("schema \"%s\" does not exist", name));
+    }
+
+    /** Returns the schema of a table or view. Outside {@code public}, its name is that of its schema, a period and its own. */
+    public Schema getSchemaOf(String relationName) {
+        int end = relationName.indexOf('.');
+        return end < 0 ? Schema.PUBLIC : schemasByName.getOrDefault(relationName.substring(0, end), Schema.PUBLIC);
+    }
+
+    /** Returns the names of the tables and then of the views in {@code schema}. */
+    public List<String> listRelationNames(Schema schema) {
+        return Stream.concat(tables.stream().map(Catalog::getName), getViews().stream().map(CatalogObject.View::name))
+                .filter(name -> getSchemaOf(name).id() == schema.id())
+                .toList();
+    }
+
+    /** Returns the name of the table or view with {@code relationId}. */
+    public Optional<String> findRelationName(long relationId) {
+        return findTable(relationId).map(Catalog::getName).or(() -> findView(relationId).map(CatalogObject.View::name));
+    }
+
+    /** Returns the ID of the table or view, or throws SQLSTATE 42P01. */
+    public long getRelationId(String name) {
+        return findView(name).map(CatalogObject.View::id).orElseGet(() -> getTable(name).definition().id());
     }
 
     public List<CatalogObject.KafkaSource> getKafkaSources() {

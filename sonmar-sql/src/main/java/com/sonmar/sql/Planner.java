@@ -31,7 +31,8 @@ public final class Planner {
             SELECT a, count(*) FROM generate_series(1, 2) a, (SELECT 1 AS b UNION ALL SELECT 2) t
             WHERE a = b AND b > 1 GROUP BY 1 HAVING a > 1 ORDER BY 2 LIMIT 1""";
 
-    private record CacheKey(String shape, List<DataType> parameterTypes) {}
+    /** {@code accesses} is empty for a shape's first plan, and distinguishes those of roles with other privileges or policies. */
+    private record CacheKey(String shape, List<DataType> parameterTypes, List<Object> accesses) {}
 
     private record CacheEntry(BoundStatement template, RecordingLookup.UsedRelations relations) {}
 
@@ -90,13 +91,7 @@ public final class Planner {
         if (shape == null) {
             return StatementBinder.bind(statement, tables, parameterTypes);
         }
-        CacheKey key = new CacheKey(shape.key(), List.copyOf(parameterTypes));
-        CacheEntry entry = cache.getIfPresent(key);
-        if (entry == null || !entry.relations().areUnchanged(tables)) {
-            missCount.increment();
-            entry = createEntry(statement, tables, parameterTypes);
-            cache.put(key, entry);
-        }
+        CacheEntry entry = getOrCreateEntry(new CacheKey(shape.key(), List.copyOf(parameterTypes), List.of()), statement, tables);
         return switch (entry.template()) {
             case BoundStatement.Query query ->
                 new BoundStatement.Query(
@@ -112,6 +107,20 @@ public final class Planner {
                         delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), delete.parameters());
             default -> throw new IllegalStateException("a statement of kind " + statement.kind() + " has a shape");
         };
+    }
+
+    private CacheEntry getOrCreateEntry(CacheKey key, DataStatement statement, TableLookup tables) {
+        CacheEntry entry = cache.getIfPresent(key);
+        if (entry != null && entry.relations().areUnchanged(tables)) {
+            return entry;
+        }
+        if (entry != null && key.accesses().isEmpty() && entry.relations().findOtherAccesses(tables).orElse(null) instanceof List<Object> accesses) {
+            return getOrCreateEntry(new CacheKey(key.shape(), key.parameterTypes(), accesses), statement, tables);
+        }
+        missCount.increment();
+        entry = createEntry(statement, tables, key.parameterTypes());
+        cache.put(key, entry);
+        return entry;
     }
 
     private static CacheEntry createEntry(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {

@@ -1,5 +1,6 @@
 package com.sonmar.sql;
 
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
@@ -27,6 +28,14 @@ final class RecordingLookup implements TableLookup {
 
         private UsedRelations(List<Resolution> resolutions) {
             this.resolutions = resolutions;
+        }
+
+        /** Returns what the role of {@code current} reads of these relations, or nothing if that is what was recorded. */
+        Optional<List<Object>> findOtherAccesses(TableLookup current) {
+            List<Resolution> accesses = resolutions.stream().filter(resolution -> resolution.relation() instanceof ReadAccess).toList();
+            return new UsedRelations(accesses).areUnchanged(current)
+                    ? Optional.empty()
+                    : Optional.of(accesses.stream().<Object>map(access -> access.request().apply(current)).toList());
         }
 
         boolean areUnchanged(TableLookup current) {
@@ -72,6 +81,11 @@ final class RecordingLookup implements TableLookup {
     @Override
     public Optional<List<Column>> findSystemTable(String qualifiedName) {
         return lookup.findSystemTable(qualifiedName);
+    }
+
+    @Override
+    public ReadAccess resolveAccess(long relationId, long readerId) {
+        return recordRequest(tables -> Optional.of(tables.resolveAccess(relationId, readerId))).orElseThrow();
     }
 
     UsedRelations getUsedRelations() {

@@ -1,5 +1,13 @@
 package com.sonmar.common.schema;
 
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.security.DefaultGrant;
+import java.util.Objects;
+import com.sonmar.common.security.RoleFlag;
+import com.sonmar.common.security.RoleProfile;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.common.security.Privilege;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +80,11 @@ public sealed interface CatalogObject {
      */
     record IdleGroup(List<Long> positions, long timestampMillis, Map<Long, Long> snapshotIds) {}
 
+    /** A schema, whose ID is the key of its grants. The schema {@code public} is not stored. */
+    record Schema(long id, String name, long ownerId) implements CatalogObject {
+        public static final Schema PUBLIC = new Schema(0, "public", Account.ADMIN_ID);
+    }
+
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
     record Source(long relationId, Map<Integer, String> columnNames) {}
 
@@ -90,14 +103,68 @@ public sealed interface CatalogObject {
     }
 
     /**
-     * A user, or under {@link #PUBLIC_NAME} the grants of every user.
-     *
-     * @param verifier the password's SCRAM verifier; null if the user has no password
-     * @param grants by table ID
+     * The owner, options and row policies of a table or view. A relation without this object belongs to the built-in user. That of a table
+     * with row security outlasts the table, since older cuts still read it.
      */
-    record Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants)
+    record RelationAccess(long relationId, long ownerId, Set<AccessOption> options, List<RowPolicy> policies) implements CatalogObject {
+        private static final long FIRST_OBJECT_ID = -(1L << 62);
+
+        public static long toObjectId(long relationId) {
+            return FIRST_OBJECT_ID - relationId;
+        }
+
+        @Override
+        public long id() {
+            return toObjectId(relationId);
+        }
+
+        public RelationAccess withOwner(long newOwnerId) {
+            return new RelationAccess(relationId, newOwnerId, options, policies);
+        }
+
+        /** Sets or clears each option that is a key of {@code changes}. */
+        public RelationAccess withOptions(Map<AccessOption, Boolean> changes) {
+            Set<AccessOption> newOptions = Arrays.stream(AccessOption.values())
+                    .filter(option -> changes.getOrDefault(option, options.contains(option)))
+                    .collect(Collectors.toSet());
+            return new RelationAccess(relationId, ownerId, newOptions, policies);
+        }
+
+        public RelationAccess withPolicies(List<RowPolicy> newPolicies) {
+            return new RelationAccess(relationId, ownerId, options, List.copyOf(newPolicies));
+        }
+    }
+
+    /**
+     * A role, or under {@link #PUBLIC_NAME} the grants of every role.
+     *
+     * @param verifier the password's SCRAM verifier; null if the role has no password
+     * @param grants by the ID of a table, view or schema
+     * @param columnGrants the IDs of the columns that it may read, by the ID of a table or view
+     */
+    record Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants,
+            Map<Long, Set<Integer>> columnGrants, Set<DefaultGrant> defaultGrants, RoleProfile profile)
             implements CatalogObject {
         public static final String PUBLIC_NAME = "public";
+
+        /** The ID of the built-in user, which has no stored account. */
+        public static final long ADMIN_ID = 0;
+
+        /** Releases up to 0.3.0 stored none of the last three components. */
+        public Account {
+            columnGrants = Objects.requireNonNullElse(columnGrants, Map.of());
+            defaultGrants = Objects.requireNonNullElse(defaultGrants, Set.of());
+            profile = Objects.requireNonNullElse(profile, RoleProfile.DEFAULT);
+        }
+
+        /** Defines a plain user. */
+        public Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants) {
+            this(id, name, verifier, superuser, grants, Map.of(), Set.of(), RoleProfile.DEFAULT);
+        }
+
+        public boolean hasFlag(RoleFlag flag) {
+            return profile.flags().contains(flag);
+        }
 
         public boolean hasPrivilege(long tableId, Privilege privilege) {
             return grants.getOrDefault(tableId, Set.of()).contains(privilege);

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.http;
 
+import com.google.common.collect.Maps;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -56,8 +57,8 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
-        Map<String, String> settings =
-                Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, ""));
+        Map<String, String> settings = Maps.filterValues(
+                Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, "")), value -> !value.isEmpty());
         try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
                 GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {

@@ -2,6 +2,12 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
+import com.sonmar.common.schema.CatalogObject.Account;
+import java.util.stream.Collectors;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.security.Roles;
+import java.util.Set;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.ByteString;
@@ -45,8 +51,8 @@ final class CatalogMapBuilder {
                                 name.oid(),
                                 (name.isVisible() ? "" : name.schema() + ".") + quoteIdentifier(name.name())));
             case RELATION_SIZES -> putSizes();
-            case SCHEMA_OIDS -> ObjectIds.SCHEMAS.forEach(this::putEntry);
-            case SCHEMA_NAMES -> ObjectIds.SCHEMAS.forEach((name, oid) -> putEntry(oid, name));
+            case SCHEMA_OIDS -> snapshot.mapSchemaOids().forEach(this::putEntry);
+            case SCHEMA_NAMES -> snapshot.mapSchemaOids().forEach((name, oid) -> putEntry(oid, name));
             case ROLE_OIDS ->
                 snapshot.streamUsers().forEach(user -> putEntry(user.name(), ObjectIds.forUser(user.id())));
             case ROLE_NAMES ->
@@ -68,6 +74,12 @@ final class CatalogMapBuilder {
                                         + grant.relation().oid(),
                                 String.join(",", grant.privileges())));
             case SUPERUSERS -> snapshot.streamUsers().forEach(user -> putEntry(user.name(), user.superuser()));
+            case MEMBERSHIPS -> snapshot.listPermissions().forEach(this::putMemberships);
+            case SCHEMA_PRIVILEGES -> snapshot.listPermissions().forEach(this::putSchemaPrivileges);
+            case COLUMN_PRIVILEGES -> {
+                List<CatalogRelation> relations = snapshot.streamRelations().filter(relation -> relation.isTable() || relation.view() != null).toList();
+                snapshot.listPermissions().forEach(permissions -> relations.forEach(relation -> putColumnPrivileges(permissions, relation)));
+            }
             case SETTINGS ->
                 snapshot.context()
                         .getSettings()
@@ -96,6 +108,33 @@ final class CatalogMapBuilder {
                                         .isPresent()
                                 ? "pg_catalog"
                                 : CatalogRelation.USER_SCHEMA);
+    }
+
+    private void putMemberships(Permissions permissions) {
+        Roles roles = permissions.getRoles();
+        Account member = permissions.getCurrentRole();
+        for (Account role : member.superuser() ? roles.listRoles() : roles.collectRoles(member, _ -> true).values()) {
+            putEntry(member.name() + "/" + ObjectIds.forUser(role.id()), permissions.hasRightsOf(role.id()) ? "MEMBER,USAGE" : "MEMBER");
+        }
+    }
+
+    private void putSchemaPrivileges(Permissions permissions) {
+        snapshot.mapSchemaOids().forEach((name, oid) -> putEntry(
+                permissions.user().name() + "/" + oid,
+                Privilege.OF_SCHEMA.stream()
+                        .filter(privilege -> permissions.catalog().findSchema(name)
+                                .map(schema -> permissions.hasSchemaPrivilege(schema, privilege))
+                                .orElse(privilege == Privilege.USAGE || permissions.isSuperuser()))
+                        .sorted().map(Privilege::name).collect(Collectors.joining(","))));
+    }
+
+    private void putColumnPrivileges(Permissions permissions, CatalogRelation relation) {
+        if (permissions.findReadableColumns(relation.access().relationId()) instanceof Set<Integer> columnIds) {
+            String key = permissions.user().name() + "/" + relation.oid();
+            relation.columns().stream().filter(column -> columnIds.contains(column.id()))
+                    .flatMap(column -> Stream.of(key, key + "/" + column.id(), key + "/" + column.name()))
+                    .forEach(columnKey -> putEntry(columnKey, "SELECT"));
+        }
     }
 
     private void putSizes() {

@@ -2,6 +2,7 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.google.common.base.Splitter;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
@@ -29,8 +30,11 @@ record CatalogRelation(
         List<Column> columns,
         @Nullable TableEntry table,
         @Nullable View view,
-        Map<Integer, String> comments) {
+        Map<Integer, String> comments, RelationAccess access) {
     static final String USER_SCHEMA = "public";
+
+/** No object has this ID, so a system table has no grants. */
+private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
 
     static List<CatalogRelation> listRelations(Catalog catalog, SystemTables systemTables) {
         List<CatalogRelation> relations = new ArrayList<>();
@@ -41,9 +45,7 @@ record CatalogRelation(
                     parts.getFirst(),
                     parts.getLast(),
                     table.getColumns(),
-                    null,
-                    null,
-                    Map.of()));
+                    null, null, Map.of(), SYSTEM_ACCESS));
         }
         for (TableEntry entry : catalog.getTables()) {
             TableDefinition table = entry.definition();
@@ -55,7 +57,7 @@ record CatalogRelation(
                         table.columns(),
                         entry,
                         null,
-                        catalog.getComments(table.id())));
+                        catalog.getComments(table.id()), catalog.getAccess(table.id())));
             }
         }
         for (View view : catalog.getViews()) {
@@ -66,7 +68,7 @@ record CatalogRelation(
                     view.columns(),
                     null,
                     view,
-                    catalog.getComments(view.id())));
+                    catalog.getComments(view.id()), catalog.getAccess(view.id())));
         }
         return relations;
     }

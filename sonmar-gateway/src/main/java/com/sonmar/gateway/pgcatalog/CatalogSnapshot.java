@@ -1,5 +1,8 @@
 package com.sonmar.gateway.pgcatalog;
 
+import java.util.LinkedHashMap;
+import com.sonmar.gateway.security.Roles;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.sonmar.archive.Archive;
@@ -8,13 +11,11 @@ import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.CatalogLookup;
-import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.binder.ViewDefinition;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects that one statement sees. Statistics are those of the archive, so they lag by the tiering interval. */
 record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive archive) {
-    static final String OWNER_NAME = User.ADMIN.name();
+    
     private static final int MAX_CONCURRENT_READS = 16;
 
     Stream<CatalogRelation> streamRelations() {
@@ -56,7 +57,32 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     }
 
     Stream<Account> streamUsers() {
-        return AccountTables.listUsers(context.getCatalog()).stream();
+        return new Roles(context.getCatalog()).listRoles().stream();
+    }
+
+    String getRoleName(long roleId) {
+        return new Roles(context.getCatalog()).getRoleName(roleId);
+    }
+
+    String getOwnerName(CatalogRelation relation) {
+        return getRoleName(relation.access().ownerId());
+    }
+
+    long getSchemaOwnerId(String name) {
+        return context.getCatalog().findSchema(name).map(Schema::ownerId).orElse(Account.ADMIN_ID);
+    }
+
+    /** Returns the OIDs of the system's and the users' schemas, by name. */
+    Map<String, Long> mapSchemaOids() {
+        Map<String, Long> oidsByName = new LinkedHashMap<>(ObjectIds.SCHEMAS);
+        context.getCatalog().getSchemas().forEach(schema -> oidsByName.put(schema.name(), ObjectIds.forSchema(schema.id())));
+        return oidsByName;
+    }
+
+    /** Returns the permissions of each role. A policy may test them, so they are the latest, and not those of the cut. */
+    List<Permissions> listPermissions() {
+        Catalog latest = context.getPermissions().catalog();
+        return new Roles(latest).listRoles().stream().map(role -> Permissions.forRole(role, latest)).toList();
     }
 
     /** Returns {@code statistic} of each table's snapshot, by OID. */
@@ -75,47 +101,40 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     }
 
     /** A user's privileges on a relation, under PostgreSQL's names. */
-    record Grant(Account user, CatalogRelation relation, List<String> privileges) {}
+    record Grant(User user, CatalogRelation relation, List<String> privileges) {}
 
     Stream<Grant> streamGrants() {
-        Catalog catalog = context.getCatalog();
-        List<Account> users = streamUsers().toList();
+        List<Permissions> users = listPermissions();
         return streamRelations()
-                .flatMap(relation -> users.stream()
-                        .map(user -> new Grant(
-                                user,
-                                relation,
-                                listPrivileges(new Permissions(new User(user.id(), user.name()), catalog), relation))))
+                .flatMap(relation -> users.stream().map(permissions -> new Grant(permissions.user(), relation, listPrivileges(permissions, relation))))
                 .filter(grant -> !grant.privileges().isEmpty());
     }
 
     private static List<String> listPrivileges(Permissions permissions, CatalogRelation relation) {
-        TableEntry table = relation.table();
-        if (table == null) {
-            return relation.view() == null
-                            || canRead(permissions, relation.view().id())
-                    ? List.of("SELECT")
-                    : List.of();
+        long id = relation.access().relationId();
+        if (!relation.isTable()) {
+            return relation.view() == null || canRead(permissions, id) ? List.of("SELECT") : List.of();
         }
         return Arrays.stream(Privilege.values())
-                .filter(privilege -> permissions.hasPrivilege(table.definition(), privilege))
+                .filter(privilege -> permissions.hasPrivilege(id, privilege))
                 .flatMap(privilege -> switch (privilege) {
                     case READ -> Stream.of("SELECT");
                     case WRITE -> Stream.of("INSERT", "UPDATE", "DELETE");
                     case ADMIN -> Stream.of("TRUNCATE");
+                    case CREATE, USAGE -> Stream.<String>empty();
                 })
                 .toList();
     }
 
-    /** A view needs the privilege of every table that it reads. */
+    /** A view needs its own privilege, or that of every relation that it reads. */
     private static boolean canRead(Permissions permissions, long relationId) {
         Catalog catalog = permissions.catalog();
         Traverser<Long> sources = Traverser.forGraph(id -> catalog.findView(id).stream()
+                .filter(_ -> !permissions.hasPrivilege(id, Privilege.READ))
                 .flatMap(view -> view.sources().values().stream())
                 .map(CatalogObject.Source::relationId)
                 .toList());
         return Streams.stream(sources.breadthFirst(relationId))
-                .flatMap(id -> catalog.findTable(id).stream())
-                .allMatch(table -> permissions.hasPrivilege(table.definition(), Privilege.READ));
+                .allMatch(id -> catalog.findTable(id).isEmpty() || permissions.hasPrivilege(id, Privilege.READ));
     }
 }

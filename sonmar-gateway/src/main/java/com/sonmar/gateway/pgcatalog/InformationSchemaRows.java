@@ -14,12 +14,12 @@ final class InformationSchemaRows {
 
     private InformationSchemaRows() {}
 
-    static Stream<CatalogRow> listSchemas() {
-        return ObjectIds.SCHEMAS.keySet().stream()
+    static Stream<CatalogRow> listSchemas(CatalogSnapshot snapshot) {
+ return snapshot.mapSchemaOids().keySet().stream()
                 .map(name -> new CatalogRow()
                         .set("catalog_name", DATABASE_NAME)
                         .set("schema_name", name)
-                        .set("schema_owner", CatalogSnapshot.OWNER_NAME));
+                        .set("schema_owner", snapshot.getRoleName(snapshot.getSchemaOwnerId(name))));
     }
 
     static Stream<CatalogRow> listTables(CatalogSnapshot snapshot) {
@@ -80,7 +80,7 @@ final class InformationSchemaRows {
         return snapshot.streamGrants()
                 .flatMap(grant -> grant.privileges().stream()
                         .map(privilege -> createRow(grant.relation())
-                                .set("grantor", CatalogSnapshot.OWNER_NAME)
+                                .set("grantor", snapshot.getOwnerName(grant.relation()))
                                 .set("grantee", grant.user().name())
                                 .set("privilege_type", privilege)
                                 .set(

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.collect.ImmutableMap;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -10,7 +11,7 @@ import java.util.Objects;
 /** The OIDs of objects. Those that clients hard-code are PostgreSQL's. */
 final class ObjectIds {
     static final long DATABASE = 5;
-    /** The built-in user, which owns every object. */
+    /** The built-in user, which owns the system objects. */
     static final long OWNER = 10;
 
     static final long HEAP_ACCESS_METHOD = 2;
@@ -45,6 +46,10 @@ final class ObjectIds {
 
     static long forSchema(String name) {
         return Objects.requireNonNull(SCHEMAS.get(name), name);
+    }
+
+    static long forSchema(long id) {
+        return id == Schema.PUBLIC.id() ? forSchema(Schema.PUBLIC.name()) : forRelation(id);
     }
 
     static long forSystemTable(String name, int index) {

@@ -1,5 +1,10 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.metadata.Catalog;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.SnapshotTotals;
@@ -33,11 +38,12 @@ final class RelationRows {
                                 .set("relreplident", relation.isTable() ? "d" : "n")
                                 .set("relhasindex", relation.isKeyed())
                                 .set("relhasrules", !relation.isTable())
+.set("relrowsecurity", relation.access().options().contains(AccessOption.ROW_SECURITY))
+.set("relforcerowsecurity", relation.access().options().contains(AccessOption.FORCE_ROW_SECURITY))
+.set("relacl", AccessRows.findRelationAcl(snapshot.context().getCatalog(), relation.access()))
                                 .set(
                                         "reloptions",
-                                        relation.table() == null
-                                                ? null
-                                                : listOptions(relation.table().definition()))),
+                                        relation.table() == null ? findViewOptions(relation.access()) : listOptions(relation.table().definition()))),
                 snapshot.streamKeyedTables()
                         .map(table -> createClass(
                                         table,
@@ -50,11 +56,13 @@ final class RelationRows {
     }
 
     static Stream<CatalogRow> listAttributes(CatalogSnapshot snapshot) {
+        Catalog catalog = snapshot.context().getCatalog();
+        List<Account> grantees = catalog.getAccounts().stream().filter(account -> !account.columnGrants().isEmpty()).toList();
         return snapshot.streamRelations()
                 .flatMap(relation -> Stream.concat(
                         relation.columns().stream()
                                 .map(column -> createAttribute(relation.oid(), column, column.id())
-                                        .set("attnotnull", !column.nullable())),
+                                        .set("attnotnull", !column.nullable()).set("attacl", AccessRows.findColumnAcl(catalog, relation.access(), grantees, column.id()))),
                         Streams.mapWithIndex(
                                 relation.getKeyColumns().stream(),
                                 (column, index) -> createAttribute(relation.getKeyOid(), column, index + 1))));
@@ -122,7 +130,7 @@ final class RelationRows {
                         .withZeroDefaults()
                         .set("schemaname", table.schema())
                         .set("tablename", table.name())
-                        .set("tableowner", CatalogSnapshot.OWNER_NAME)
+                        .set("tableowner", snapshot.getOwnerName(table)).set("rowsecurity", table.access().options().contains(AccessOption.ROW_SECURITY))
                         .set("hasindexes", table.isKeyed()));
     }
 
@@ -132,7 +140,7 @@ final class RelationRows {
                 .map(view -> new CatalogRow()
                         .set("schemaname", view.schema())
                         .set("viewname", view.name())
-                        .set("viewowner", CatalogSnapshot.OWNER_NAME)
+                        .set("viewowner", snapshot.getOwnerName(view))
                         .set("definition", snapshot.formatViewDefinition(view)));
     }
 
@@ -142,7 +150,7 @@ final class RelationRows {
                 .map(view -> new CatalogRow()
                         .set("schemaname", view.schema())
                         .set("matviewname", view.name())
-                        .set("matviewowner", CatalogSnapshot.OWNER_NAME)
+                        .set("matviewowner", snapshot.getOwnerName(view))
                         .set("hasindexes", false)
                         .set("ispopulated", true)
                         .set("definition", snapshot.formatViewDefinition(view)));
@@ -165,7 +173,7 @@ final class RelationRows {
                 .set("oid", oid)
                 .set("relname", name)
                 .set("relnamespace", ObjectIds.forSchema(relation.schema()))
-                .set("relowner", ObjectIds.OWNER)
+                .set("relowner", ObjectIds.forUser(relation.access().ownerId()))
                 .set("reltuples", -1)
                 .set("relpersistence", "p")
                 .set("relnatts", columnCount)
@@ -189,6 +197,10 @@ final class RelationRows {
                 .set("attgenerated", "")
                 .set("attislocal", true)
                 .set("attcollation", ObjectIds.getCollation(type));
+    }
+
+    private static @Nullable List<String> findViewOptions(RelationAccess access) {
+        return access.options().isEmpty() ? null : access.options().stream().sorted().map(option -> option.name().toLowerCase(Locale.ROOT) + "=true").toList();
     }
 
     private static List<String> listOptions(TableDefinition table) {

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.metadata.Catalog;
 import com.sonmar.common.schema.CatalogObject.Account;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,12 +32,14 @@ final class ServerRows {
                 .set("datctype", "C"));
     }
 
-    static Stream<CatalogRow> listSchemas() {
-        return ObjectIds.SCHEMAS.entrySet().stream()
+    static Stream<CatalogRow> listSchemas(CatalogSnapshot snapshot) {
+        Catalog catalog = snapshot.context().getCatalog();
+        return snapshot.mapSchemaOids().entrySet().stream()
                 .map(schema -> new CatalogRow()
                         .set("oid", schema.getValue())
                         .set("nspname", schema.getKey())
-                        .set("nspowner", ObjectIds.OWNER));
+                        .set("nspowner", ObjectIds.forUser(snapshot.getSchemaOwnerId(schema.getKey())))
+                        .set("nspacl", catalog.findSchema(schema.getKey()).map(found -> AccessRows.findSchemaAcl(catalog, found)).orElse(null)));
     }
 
     static Stream<CatalogRow> listTablespaces() {
@@ -73,30 +76,6 @@ final class ServerRows {
                         .set("collencoding", -1)
                         .set("collcollate", "C")
                         .set("collctype", "C"));
-    }
-
-    static Stream<CatalogRow> listRoles(CatalogSnapshot snapshot) {
-        return snapshot.streamUsers()
-                .map(user -> new CatalogRow()
-                        .withZeroDefaults()
-                        .set("oid", ObjectIds.forUser(user.id()))
-                        .set("rolname", user.name())
-                        .set("rolsuper", user.superuser())
-                        .set("rolinherit", true)
-                        .set("rolcreaterole", user.superuser())
-                        .set("rolcanlogin", true)
-                        .set("rolconnlimit", -1)
-                        .set("rolpassword", "********"));
-    }
-
-    static Stream<CatalogRow> listUsers(CatalogSnapshot snapshot) {
-        return snapshot.streamUsers()
-                .map(user -> new CatalogRow()
-                        .withZeroDefaults()
-                        .set("usesysid", ObjectIds.forUser(user.id()))
-                        .set("usename", user.name())
-                        .set("usesuper", user.superuser())
-                        .set("passwd", "********"));
     }
 
     static Stream<CatalogRow> listSettings(CatalogSnapshot snapshot) {

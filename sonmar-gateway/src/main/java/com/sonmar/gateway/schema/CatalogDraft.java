@@ -1,5 +1,7 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
@@ -93,6 +95,10 @@ final class CatalogDraft {
         }
         if (!catalog.getComments(relationId).isEmpty()) {
             applyEdit(CatalogEdit.forRemoval(Comments.toObjectId(relationId)));
+        }
+        RelationAccess access = catalog.getAccess(relationId);
+        if (!access.equals(Catalog.EMPTY.getAccess(relationId)) && !access.options().contains(AccessOption.ROW_SECURITY)) {
+            applyEdit(CatalogEdit.forRemoval(access.id()));
         }
         if (catalog.findTable(relationId).isPresent()
                 || catalog.findView(relationId).isPresent()) {

@@ -1,5 +1,8 @@
 package com.sonmar.gateway.schema;
 
+import org.jspecify.annotations.Nullable;
+import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.gateway.security.Reader;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -11,8 +14,21 @@ import com.sonmar.sql.statement.TableLookup;
 import java.util.List;
 import java.util.Optional;
 
-/** The relations that a statement can name at one catalog version. */
-public record CatalogLookup(Catalog catalog, SystemTables systemTables) implements TableLookup {
+/**
+ * The relations that a statement can name at one catalog version.
+ *
+ * @param reader null for a plan that only defines or describes an object, and is never run
+ */
+public record CatalogLookup(Catalog catalog, SystemTables systemTables, @Nullable Reader reader) implements TableLookup {
+    public CatalogLookup(Catalog catalog, SystemTables systemTables) {
+        this(catalog, systemTables, null);
+    }
+
+    @Override
+    public ReadAccess resolveAccess(long relationId, long readerId) {
+        return reader == null ? ReadAccess.UNRESTRICTED : reader.resolveAccess(relationId, readerId, catalog);
+    }
+
     @Override
     public Optional<TableDefinition> findTable(String name) {
         return catalog.findTable(name).map(TableEntry::definition);

@@ -3,9 +3,7 @@ package com.sonmar.gateway.schema;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -42,7 +40,7 @@ public final class PendingSchemaChanges {
     private final CatalogStore store;
     private final CutResolver cuts;
     private final SystemTables systemTables;
-    private final User user;
+    private final Supplier<User> currentUser;
     private final RemovalGuard removalGuard;
     private final CopyGuard copyGuard = new CopyGuard();
     private final List<Step> steps = new ArrayList<>();
@@ -65,8 +63,7 @@ public final class PendingSchemaChanges {
     private @Nullable Preview preview;
 
     /** @param changedTables the committed tables that the change edited when it first ran */
-    private record Step(
-            SchemaChange change,
+    private record Step(SchemaChange change, User user,
             List<TableRead> changedTables,
             @Nullable TruncateBoundary boundary) {}
 
@@ -74,8 +71,8 @@ public final class PendingSchemaChanges {
     private record Preview(Catalog base, Catalog catalog) {}
 
     public PendingSchemaChanges(
-            CatalogStore store, CutResolver cuts, SystemTables systemTables, TableChangeDetector detector, User user) {
-        this.user = user;
+            CatalogStore store, CutResolver cuts, SystemTables systemTables, TableChangeDetector detector, Supplier<User> currentUser) {
+ this.currentUser = currentUser;
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
@@ -101,7 +98,7 @@ public final class PendingSchemaChanges {
                             : 0)
                     .reduce(base.getVersion(), Math::max);
             CatalogDraft draft = CatalogDraft.createPreview(base.withEdits(version, version, List.of()), systemTables);
-            steps.forEach(step -> applyChange(step.change(), draft, cut.getCut()::positions, _ -> {}));
+            steps.forEach(step -> applyChange(step.change(), step.user(), draft, cut.getCut()::positions, _ -> {}));
             preview = new Preview(base, draft.getCatalog());
         }
         return preview.catalog();
@@ -116,8 +113,8 @@ public final class PendingSchemaChanges {
             SchemaChange change, boolean isLast, PinnedCut cut, WriteTransaction writes, Consumer<String> notices) {
         Catalog previous = getCatalog(cut);
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
-        applyChange(change, draft, cut.getCut()::positions, notices);
-        checkPrivileges(change, draft.getEdits(), store.getCached());
+        User user = currentUser.get();
+ applyChange(change, user, draft, cut.getCut()::positions, notices);
         List<Long> editedIds =
                 draft.getEdits().stream().map(CatalogEdit::id).distinct().toList();
         boolean isTruncate = change instanceof SchemaChange.RunCommand(SchemaCommand.Truncate _);
@@ -138,7 +135,7 @@ public final class PendingSchemaChanges {
                 .flatMap(id -> TableRead.findTable(cut, id).stream())
                 .toList();
         if (!editedIds.isEmpty()) {
-            steps.add(new Step(change, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
+            steps.add(new Step(change, user, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -343,14 +340,7 @@ public final class PendingSchemaChanges {
         CatalogDraft draft = new CatalogDraft(latest, systemTables);
         removalGuard.findUsedBoundary().ifPresent(draft::setBoundary);
         Supplier<List<Long>> endPositions = Suppliers.memoize(this::readEndPositions);
-        for (Step step : steps) {
-            int editCount = draft.getEdits().size();
-            applyChange(step.change(), draft, endPositions, _ -> {});
-            checkPrivileges(
-                    step.change(),
-                    draft.getEdits().subList(editCount, draft.getEdits().size()),
-                    latest);
-        }
+        steps.forEach(step -> applyChange(step.change(), step.user(), draft, endPositions, _ -> {}));
         for (TableEntry table : latest.getTables()) {
             if (StagingNames.isStagingName(table.definition().name())) {
                 draft.dropRelation(table.definition().id());
@@ -359,31 +349,27 @@ public final class PendingSchemaChanges {
         return draft.getEdits().isEmpty() ? List.of(CatalogEdit.NONE) : draft.getEdits();
     }
 
-    private void applyChange(
-            SchemaChange change, CatalogDraft draft, Supplier<List<Long>> endPositions, Consumer<String> notices) {
+    /** Applies {@code change} after checking it against the accounts of {@code draft}, which at the commit are the latest. */
+    private void applyChange(SchemaChange change, User user, CatalogDraft draft, Supplier<List<Long>> endPositions, Consumer<String> notices) {
+        Permissions permissions = new Permissions(user, draft.getCatalog());
         SchemaEditor editor = new SchemaEditor(draft, endPositions, notices);
+        int editCount = draft.getEdits().size();
         switch (change) {
             case SchemaChange.RunCommand run -> editor.applyCommand(run.command());
             case SchemaChange.CreateTable create -> editor.createTable(create.table(), create.ifNotExists());
-            case SchemaChange.ChangeAccounts accounts ->
-                new AccountEdits(new Permissions(user, draft.getCatalog()), store)
-                        .createEdits(accounts.statement())
-                        .forEach(draft::applyEdit);
+            case SchemaChange.ChangeAccounts accounts -> {
+                new AccountEdits(permissions, store).createEdits(accounts.statement(), draft.getLookup(), accounts.timeZone()).forEach(draft::applyEdit);
+                return;
+            }
         }
-    }
-
-    /** An edit of a table or of its comments needs ADMIN on that table, and any other one a superuser. {@link AccountEdits} checks its own. */
-    private void checkPrivileges(SchemaChange change, List<CatalogEdit> edits, Catalog latest) {
-        if (change instanceof SchemaChange.ChangeAccounts) {
-            return;
-        }
-        Permissions permissions = new Permissions(user, latest);
-        for (CatalogEdit edit : edits) {
-            latest.findTable(edit.id())
-                    .or(() -> latest.findTable(CatalogObject.Comments.toObjectId(edit.id())))
-                    .ifPresentOrElse(
-                            table -> permissions.checkPrivilege(table.definition(), Privilege.ADMIN),
-                            permissions::checkSuperuser);
+        List<CatalogEdit> edits = List.copyOf(draft.getEdits().subList(editCount, draft.getEdits().size()));
+        new SchemaPrivileges(permissions).checkEdits(change, edits);
+        Set<Long> editedIds = edits.stream().map(CatalogEdit::id).collect(Collectors.toSet());
+        PolicyDependencies.checkPolicies(draft.getLookup(), editedIds);
+        for (long id : editedIds) {
+            if (permissions.catalog().findRelationName(id).isEmpty() && draft.getCatalog().findRelationName(id).orElse(null) instanceof String name) {
+                new AccountEdits(new Permissions(user, draft.getCatalog()), store).createOwnerEdits(name).forEach(draft::applyEdit);
+            }
         }
     }
 

@@ -11,5 +11,6 @@ public sealed interface SchemaChange {
     /** @param table has a reserved ID, or 0 if no later statement of the transaction needs its ID */
     record CreateTable(TableDefinition table, boolean ifNotExists) implements SchemaChange {}
 
-    record ChangeAccounts(AccountStatement statement) implements SchemaChange {}
+    /** {@code timeZone} is that of the literals in a policy. */
+    record ChangeAccounts(AccountStatement statement, String timeZone) implements SchemaChange {}
 }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.metadata.Catalog;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Comments;
@@ -42,6 +43,11 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             case SchemaCommand.Alter alter -> alterRelation(alter);
             case SchemaCommand.Truncate truncate -> truncate.names().forEach(this::truncateTable);
             case SchemaCommand.CreateView create -> createView(create);
+            case SchemaCommand.CreateViewWithOptions create -> {
+                createView(create.view());
+                Catalog catalog = draft.getCatalog();
+                draft.applyEdit(CatalogEdit.forObject(catalog.getAccess(catalog.getRelationId(create.view().name())).withOptions(create.options())));
+            }
             case SchemaCommand.CreateMaterializedView create -> createMaterializedView(create);
             case SchemaCommand.RefreshMaterializedView refresh ->
                 getRelation(refresh.name(), RelationKind.MATERIALIZED_VIEW);

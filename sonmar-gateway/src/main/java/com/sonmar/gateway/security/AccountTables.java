@@ -1,7 +1,7 @@
 package com.sonmar.gateway.security;
 
+import com.google.common.collect.Streams;
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
 import com.sonmar.gateway.system.SystemTable;
@@ -14,18 +14,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The system tables of users and grants. Like PostgreSQL's, every user can read them, and they hold no verifier. */
 public final class AccountTables {
-    private static final Account ADMIN = new Account(User.ADMIN.id(), User.ADMIN.name(), null, true, Map.of());
+    
 
     private record GrantRow(String userName, String tableName, Privilege privilege, boolean isTableDropped) {}
 
     private AccountTables() {}
 
     public static void registerTables(SystemTables tables, CatalogStore catalogStore) {
-        tables.register(new SystemTable<>("sonmar.users", context -> listUsers(context.getCatalog()))
+        tables.register(new SystemTable<>("sonmar.users", context -> new Roles(context.getCatalog()).listRoles())
                 .addColumn("user_name", DataType.TEXT, Account::name)
                 .addColumn("superuser", DataType.BOOLEAN, Account::superuser));
         tables.register(new SystemTable<>("sonmar.grants", context -> listGrants(context.getCatalog(), catalogStore))
@@ -35,30 +34,20 @@ public final class AccountTables {
                 .addColumn("table_dropped", DataType.BOOLEAN, GrantRow::isTableDropped));
     }
 
-    /** Returns the built-in user and every account that is a user. */
-    public static List<Account> listUsers(Catalog catalog) {
-        return Stream.concat(
-                        Stream.of(ADMIN),
-                        catalog.getAccounts().stream()
-                                .filter(account -> !account.name().equals(Account.PUBLIC_NAME)))
-                .toList();
-    }
+    
 
     private static List<GrantRow> listGrants(Catalog catalog, CatalogStore catalogStore) {
-        List<TableDefinition> tables = Stream.concat(
-                        catalog.getTables().stream().map(TableEntry::definition),
-                        DroppedTables.listGrantedTables(catalog, catalogStore).stream())
+        List<Map.Entry<Long, String>> relations = Streams.concat(
+                        catalog.getTables().stream().map(TableEntry::definition).map(table -> Map.entry(table.id(), table.name())),
+                        catalog.getViews().stream().map(view -> Map.entry(view.id(), view.name())),
+                        DroppedTables.listGrantedTables(catalog, catalogStore).stream().map(table -> Map.entry(table.id(), table.name())))
                 .toList();
         Set<GrantRow> rows = new LinkedHashSet<>();
         for (Account account : catalog.getAccounts()) {
-            for (TableDefinition table : tables) {
+            for (Map.Entry<Long, String> relation : relations) {
                 Arrays.stream(Privilege.values())
-                        .filter(privilege -> account.hasPrivilege(table.id(), privilege))
-                        .forEach(privilege -> rows.add(new GrantRow(
-                                account.name(),
-                                table.name(),
-                                privilege,
-                                catalog.findTable(table.id()).isEmpty())));
+                        .filter(privilege -> account.hasPrivilege(relation.getKey(), privilege))
+                        .forEach(privilege -> rows.add(new GrantRow(account.name(), relation.getValue(), privilege, catalog.findRelationName(relation.getKey()).isEmpty())));
             }
         }
         return List.copyOf(rows);

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.security;
 
+import com.sonmar.common.security.RoleFlag;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
@@ -57,6 +58,9 @@ public final class Authenticator {
     }
 
     private static User toUser(String name, Optional<Account> account) {
+        if (account.filter(found -> found.hasFlag(RoleFlag.NOLOGIN)).isPresent()) {
+            throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException("role \"%s\" is not permitted to log in", name);
+        }
         return account.map(found -> new User(found.id(), found.name()))
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                         "role \"%s\" does not exist; the built-in user is \"%s\"", name, User.ADMIN.name()));

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.error.SqlState;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -37,7 +39,10 @@ public final class ClusterSessions {
     private static final RpcMethod<CancelKey, Boolean> CANCEL =
             new RpcMethod<>("gateway.cancel", CancelKey.class, Boolean.class);
 
+    private static final RpcMethod<Long, Integer> COUNT = new RpcMethod<>("gateway.count-connections", Long.class, Integer.class);
+
     private final Membership membership;
+    private final Multiset<Long> connectedUserIds = ConcurrentHashMultiset.create();
     private final RpcClient rpc;
     private final Multiset<SessionActivity> httpStatements = ConcurrentHashMultiset.create();
 
@@ -73,11 +78,35 @@ public final class ClusterSessions {
                                 .toList())));
         rpcServer.register(
                 SIGNAL, signal -> runAsync(() -> server.signalSession(signal.processId(), signal.terminates())));
-        rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
+        rpcServer.register(COUNT, userId -> CompletableFuture.completedFuture(connectedUserIds.count(userId)));
+ rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
         // A load balancer may send a CancelRequest, which is a new connection, to another gateway.
         server.setForeignCancelHandler(key -> callGateways(CANCEL, key)
                 .values()
                 .forEach(reply -> reply.exceptionally(_ -> false).join()));
+    }
+
+    /**
+     * Counts a new connection of {@code role} until the result is run, or throws SQLSTATE 53300 if the gateways that reply then have more than
+     * its limit. Concurrent logins count each other.
+     */
+    Runnable admitConnection(Account role) {
+        int localCount = connectedUserIds.add(role.id(), 1) + 1;
+        Runnable release = () -> connectedUserIds.remove(role.id());
+        int limit = role.profile().connectionLimit();
+        try {
+            if (limit >= 0 && !role.superuser() && (localCount > limit || countConnections(role.id()) > limit)) {
+                throw SqlState.TOO_MANY_CONNECTIONS.toException("too many connections for role \"%s\"", role.name());
+            }
+        } catch (RuntimeException e) {
+            release.run();
+            throw e;
+        }
+        return release;
+    }
+
+    private int countConnections(long userId) {
+        return callGateways(COUNT, userId).values().stream().mapToInt(reply -> Futures.getResult(reply.exceptionally(_ -> 0))).sum();
     }
 
     /** Returns the sessions of every gateway that replies; {@code unreachableHandler} receives the others. */

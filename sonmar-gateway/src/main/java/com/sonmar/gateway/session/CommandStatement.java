@@ -52,7 +52,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
 
     private StatementResult executeCommand() {
         checkTransactionState();
-        StatementPrivileges.checkCommand(command, session.getPermissions());
+        StatementPrivileges.checkCommand(command, session::getPermissions);
         SessionVariables variables = session.getVariables();
         Cursors cursors = session.getTransaction().getCursors();
         return switch (command) {
@@ -206,6 +206,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
             }
             session.getTransaction().getCursors().closeAll();
             session.getVariables().resetAll();
+ session.getVariables().setValue(SessionVariable.ROLE, null);
             session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
             session.getClient().getPreparedStatements().removeAll();
         }

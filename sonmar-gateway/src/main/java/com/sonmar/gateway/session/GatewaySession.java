@@ -4,6 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.sonmar.gateway.pgcatalog.PostgresCatalog.DATABASE_NAME;
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.security.Roles;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -45,7 +49,8 @@ public final class GatewaySession implements Session {
     private final Transaction transaction;
     private final LoadShedder.Ticket loadTicket;
     private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
-    private boolean isLastCommitDuplicate;
+    private Runnable connectionRelease = () -> {};
+private boolean isLastCommitDuplicate;
     private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -55,10 +60,11 @@ public final class GatewaySession implements Session {
         this.services = services;
         this.client = client;
         loadTicket = services.loadShedder().new Ticket();
-        variables = new SessionVariables(services.clusterSettings(), settings);
-        variables.setIdentity(user.name(), getPermissions().isSuperuser());
+        Account account = services.getPermissions(user).getCurrentRole();
+        variables = new SessionVariables(services.clusterSettings(), account.profile().settings(), settings);
+        variables.setIdentity(user.name(), account.superuser());
         cuts = new SessionCuts(services.cutResolver());
-        transaction = new Transaction(services, user, variables, cuts);
+        transaction = new Transaction(services, this::getUser, variables, cuts);
     }
 
     public static SessionFactory createFactory(SessionServices services) {
@@ -67,7 +73,9 @@ public final class GatewaySession implements Session {
                 throw SqlState.INVALID_CATALOG_NAME.toException(
                         "database \"%s\" does not exist; connect to database \"%s\"", database, DATABASE_NAME);
             }
-            return new GatewaySession(services, services.authenticator().getUser(user), settings, client);
+            GatewaySession session = new GatewaySession(services, services.authenticator().getUser(user), settings, client);
+            session.connectionRelease = services.sessions().admitConnection(services.getPermissions(session.user).getCurrentRole());
+            return session;
         };
     }
 
@@ -294,6 +302,8 @@ public final class GatewaySession implements Session {
 
     @Override
     public void close() {
+ connectionRelease.run();
+ connectionRelease = () -> {};
         statementMemory.releaseMemory();
         loadTicket.endQuery();
         transaction.rollBack();
@@ -308,18 +318,23 @@ public final class GatewaySession implements Session {
         return loadTicket;
     }
 
+    /** Returns the user with the role of SET ROLE. */
     User getUser() {
-        return user;
+        String roleName = variables.getValue(SessionVariable.ROLE);
+        return roleName.equals("none") ? user : new User(user.id(), user.name(), roleName);
     }
 
     /** Call it after the statement's cut round, which brings every acknowledged REVOKE into the cached catalog. */
     Permissions getPermissions() {
-        return services.getPermissions(user);
+        PendingSchemaChanges changes = transaction.getSchemaChanges();
+        return changes.getStepCount() == 0
+                ? services.getPermissions(getUser())
+                : new Permissions(getUser(), changes.getCatalog(cuts.getSharedCut()));
     }
 
     /** Runs the cut round that {@link #getPermissions} needs, for a statement that reads no fresh cut. */
     void synchronizePermissions() {
-        if (user.id() != User.ADMIN.id()) {
+        if (!getUser().equals(User.ADMIN)) {
             cuts.getSharedCut();
         }
     }
@@ -374,6 +389,9 @@ public final class GatewaySession implements Session {
             // A misspelled name fails here, and not at each later query.
             services.cutResolver().resolveReference(value).close();
         }
+        if (variable == SessionVariable.ROLE && value != null && !value.equals("none")) {
+            checkRole(value);
+        }
         if (Transaction.isTransactionMode(variable)) {
             transaction.setMode(variable, value);
         } else if (local) {
@@ -392,6 +410,15 @@ public final class GatewaySession implements Session {
                                 Client.Severity.WARNING,
                                 SqlState.WARNING,
                                 "gateway " + gateway.name() + " did not reply, so its sessions are left out"));
+    }
+
+    private void checkRole(String roleName) {
+        cuts.getSharedCut();
+        Catalog catalog = getPermissions().catalog();
+        if (new Roles(catalog).findRole(roleName).isEmpty()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException("role \"%s\" does not exist", roleName);
+        }
+        new Permissions(new User(user.id(), user.name(), roleName), catalog).getCurrentRole();
     }
 
     private Duration getTimeout(SessionVariable variable) {

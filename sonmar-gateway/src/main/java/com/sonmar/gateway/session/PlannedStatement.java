@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.Reader;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -50,7 +52,7 @@ final class PlannedStatement implements SessionStatement {
     /** The session's zone when the statement was prepared, which its {@code timestamptz} literals keep. */
     private @Nullable String preparedTimeZone;
 
-    private record CachedPlan(Catalog catalog, @Nullable String literalTimeZone, BoundStatement bound) {}
+    private record CachedPlan(Catalog catalog, Reader reader, @Nullable String literalTimeZone, BoundStatement bound) {}
 
     PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
         this.session = session;
@@ -269,38 +271,53 @@ final class PlannedStatement implements SessionStatement {
 
     private StatementContext createContext(PinnedCut cut) {
         return isRead() && findCutToken() != null
-                ? new StatementContext(session, cut, cut.getCatalog())
+                ? new StatementContext(session, cut, cut.getCatalog(), false)
                 : StatementContext.createInTransaction(session, cut);
     }
 
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = createContext(cut).catalog();
-        String literalTimeZone = findLiteralTimeZone();
-        if (cachedPlan == null
+        Reader reader = createReader(catalog, cut);
+ String literalTimeZone = findLiteralTimeZone();
+ if (cachedPlan == null || !cachedPlan.reader().equals(reader)
                 || !cachedPlan.catalog().equals(catalog)
                 || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
             try {
-                cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
+                cachedPlan = new CachedPlan(catalog, reader, literalTimeZone, planForReader(catalog, reader));
             } catch (SqlException e) {
                 // This plan is not cached, since it holds only for the current idempotency key.
-                return checkPrivileges(new CommittedKeys(session, catalog)
+                return checkPrivileges(reader, new CommittedKeys(session, catalog)
                         .planRetry(statement, this::planWithCatalog, new PositionedException(e, e.getPosition(sql))));
             }
         }
-        return checkPrivileges(cachedPlan.bound());
+        return checkPrivileges(reader, cachedPlan.bound());
     }
 
     private @Nullable String findLiteralTimeZone() {
         return session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
     }
 
+    /** The objects of a transaction's DDL have their IDs only in {@code catalog}, which is what the statement sees at {@code cut}. */
+    private Reader createReader(Catalog catalog, PinnedCut cut) {
+        boolean isFreshDraft = !catalog.equals(cut.getCatalog()) && !session.getTransaction().isRepeatableRead();
+        return createReader(isFreshDraft ? new Permissions(session.getUser(), catalog) : session.getPermissions());
+    }
+
+    private Reader createReader(Permissions permissions) {
+        return new Reader(permissions, !session.getVariables().isOn(SessionVariable.ROW_SECURITY));
+    }
+
     BoundStatement planWithCatalog(Catalog catalog) {
-        TableLookup tables = new CatalogLookup(catalog, session.getServices().systemTables());
+        return planForReader(catalog, createReader(session.getPermissions()));
+    }
+
+    private BoundStatement planForReader(Catalog catalog, Reader reader) {
+        TableLookup tables = new CatalogLookup(catalog, session.getServices().systemTables(), reader);
         return session.getServices().planner().plan(statement, tables, parameterTypes, findLiteralTimeZone());
     }
 
-    private BoundStatement checkPrivileges(BoundStatement bound) {
-        StatementPrivileges.checkStatement(bound, session.getPermissions());
+    private static BoundStatement checkPrivileges(Reader reader, BoundStatement bound) {
+ StatementPrivileges.checkStatement(bound, reader.permissions());
         return bound;
     }
 

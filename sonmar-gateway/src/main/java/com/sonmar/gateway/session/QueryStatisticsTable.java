@@ -14,7 +14,7 @@ public final class QueryStatisticsTable {
     public static SystemTable<QueryStatistics.Totals> createTable(
             QueryStatistics statistics, SessionServices services) {
         return new SystemTable<>("sonmar.query_statistics", context -> {
-                    Permissions reader = services.getPermissions(context.getUser());
+                    Permissions reader = context.getPermissions();
                     return statistics.listTotals().stream()
                             .filter(totals -> reader.canAccessStatementsOf(totals.userId()))
                             .toList();

@@ -1,11 +1,11 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
-import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.Client;
@@ -29,12 +29,17 @@ record SchemaStatements(GatewaySession session) {
                                     boolean ifNotExists) ->
                                 new SchemaCommand.CreateMaterializedView(
                                         view.withTimeZone(session.getTimeZone()), ifNotExists);
+                            case SchemaCommand.CreateViewWithOptions create ->
+                                new SchemaCommand.CreateViewWithOptions(create.view().withTimeZone(session.getTimeZone()), create.options());
                             default -> command;
                         }));
     }
 
     StatementResult changeAccounts(AccountStatement statement) {
-        return addChange(AccountEdits.getCommandTag(statement), new SchemaChange.ChangeAccounts(statement));
+        if (statement instanceof AccountStatement.SetRoleSetting set && set.setting() != null) {
+            session.getVariables().checkRoleSetting(set.setting(), set.value());
+        }
+        return addChange(statement.getTag(), new SchemaChange.ChangeAccounts(statement, session.getTimeZone()));
     }
 
     /** Returns the table as later statements see it, or null if IF NOT EXISTS has skipped it. The caller adds its rows, if any. */
@@ -46,6 +51,9 @@ record SchemaStatements(GatewaySession session) {
         Catalog catalog =
                 transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
         boolean exists = catalog.hasRelation(table.name());
+        if (!exists) {
+            session.getPermissions().checkSchemaPrivilege(catalog.getSchemaOf(table.name()), Privilege.CREATE);
+        }
         // A reservation costs a catalog version, and only later statements and rows need it.
         long id = !exists && (hasRows || transaction.mayContinue())
                 ? session.getServices().catalogStore().reserveTableId()

@@ -11,7 +11,6 @@ import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.WriteService;
 import com.sonmar.kafka.SourceCatalog;
-import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.sql.Planner;
 import java.util.Map;
@@ -40,8 +39,8 @@ public record SessionServices(
         Authenticator authenticator,
         SourceCatalog sources,
         Map<String, String> clusterSettings) {
-    /** The built-in user's permissions do not depend on the catalog. */
+    /** The built-in user's own permissions do not depend on the catalog, so its statements need not ask the store for it. */
     public Permissions getPermissions(User user) {
-        return new Permissions(user, user.id() == User.ADMIN.id() ? Catalog.EMPTY : catalogStore.getCached());
+        return new Permissions(user, user.equals(User.ADMIN) ? cutResolver.getCatalog() : catalogStore.getCached());
     }
 }

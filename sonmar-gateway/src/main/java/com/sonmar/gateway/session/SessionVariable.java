@@ -55,7 +55,7 @@ enum SessionVariable {
     LOCK_TIMEOUT("lock_timeout", "0", SessionVariable::parseTimeout),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null),
-    /** No table has a policy, so every value is honored. */
+    ROLE("role", "none", value -> value),
     ROW_SECURITY("row_security", "on", SessionVariable::parseBoolean),
     /** PostgreSQL's default starts with "$user", which would make clients take the schema sonmar for visible. */
     SEARCH_PATH("search_path", "public", SessionVariable::parseSearchPath),

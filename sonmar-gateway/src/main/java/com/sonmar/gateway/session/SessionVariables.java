@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import java.util.List;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.util.EnumMap;
@@ -24,12 +25,15 @@ final class SessionVariables {
 
     private @Nullable Map<String, String> reportedValues;
 
-    SessionVariables(Map<String, String> clusterSettings, Map<String, String> startupSettings) {
+    /** {@code startupSettings} override {@code roleSettings}. */
+    SessionVariables(Map<String, String> clusterSettings, Map<String, String> roleSettings, Map<String, String> startupSettings) {
         this.clusterSettings = clusterSettings;
-        startupSettings.forEach((name, value) -> {
-            SessionVariable variable = getWritableVariable(name);
-            resetValues.put(variable, variable.parseValue(value));
-        });
+        for (Map<String, String> settings : List.of(roleSettings, startupSettings)) {
+            settings.forEach((name, value) -> {
+                SessionVariable variable = getWritableVariable(name);
+                resetValues.put(variable, variable.parseValue(value));
+            });
+        }
         committedValues.putAll(resetValues);
     }
 
@@ -55,6 +59,15 @@ final class SessionVariables {
                 .filter(variable -> !variable.isReadOnly())
                 .orElseThrow(() ->
                         SqlState.CANT_CHANGE_RUNTIME_PARAM.toException("parameter \"%s\" cannot be changed", name));
+    }
+
+    /** Throws unless every session of a role can start with this setting. A null {@code value} removes it. */
+    void checkRoleSetting(String name, @Nullable String value) {
+        SessionVariable variable = getWritableVariable(name);
+        if (Transaction.isTransactionMode(variable) || variable == SessionVariable.IDEMPOTENCY_KEY) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("parameter \"%s\" cannot be a setting of a role", name);
+        }
+        resolveValue(variable, value);
     }
 
     String getValue(SessionVariable variable) {
@@ -134,7 +147,7 @@ final class SessionVariables {
 
     void resetAll() {
         for (SessionVariable variable : SessionVariable.values()) {
-            if (!variable.isReadOnly() && !Transaction.isTransactionMode(variable)) {
+            if (!variable.isReadOnly() && variable != SessionVariable.ROLE && !Transaction.isTransactionMode(variable)) {
                 setValue(variable, null);
             }
         }

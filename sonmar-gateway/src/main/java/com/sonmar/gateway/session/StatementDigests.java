@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.gateway.schema.SchemaChange;
-import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.sql.statement.DataStatement;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -37,7 +36,7 @@ final class StatementDigests {
                 OFFSET_FIELD.matcher(run.command().toString()).replaceAll("");
             case SchemaChange.CreateTable create ->
                 create.table().name() + create.table().columns();
-            case SchemaChange.ChangeAccounts accounts -> AccountEdits.getCommandTag(accounts.statement());
+            case SchemaChange.ChangeAccounts accounts -> accounts.statement().getTag();
         };
         return Hashing.sha256().hashUnencodedChars(description);
     }

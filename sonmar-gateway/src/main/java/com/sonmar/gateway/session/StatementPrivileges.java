@@ -1,15 +1,17 @@
 package com.sonmar.gateway.session;
 
+import java.util.function.Supplier;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.SchemaCommand;
 
-/** Checks a planned statement on every execution, before any cache is consulted. A kind that it does not name needs a superuser. */
+/**
+ * Checks a planned statement on every execution, before any cache is consulted. A kind that it does not name needs a superuser. The binder
+ * has checked the reads, except that of a write's target.
+ */
 final class StatementPrivileges {
     private StatementPrivileges() {}
 
@@ -18,24 +20,24 @@ final class StatementPrivileges {
             return;
         }
         switch (statement) {
-            case BoundStatement.Query query -> checkReads(query.plan(), permissions);
-            case BoundStatement.CopyTo copy -> checkReads(copy.query().plan(), permissions);
+            // CREATE TABLE is checked against the catalog version that it changes.
+ case BoundStatement.Query _, BoundStatement.CopyTo _, BoundStatement.CreateTable _ -> {}
             case BoundStatement.CopyFrom copy -> permissions.checkPrivilege(copy.table(), Privilege.WRITE);
             case BoundStatement.Insert insert -> {
-                checkWrite(insert.table(), insert.source(), permissions);
+                permissions.checkPrivilege(insert.table(), Privilege.WRITE);
                 if (insert.onConflict() != null) {
                     permissions.checkPrivilege(insert.table(), Privilege.READ);
                 }
             }
-            case BoundStatement.Update update -> checkWrite(update.table(), update.source(), permissions);
-            case BoundStatement.Delete delete -> checkWrite(delete.table(), delete.source(), permissions);
+            case BoundStatement.Update update -> checkChange(update.table(), permissions);
+            case BoundStatement.Delete delete -> checkChange(delete.table(), permissions);
             // Procedures checks the table once it has evaluated the argument.
             case BoundStatement.Call call when Procedures.TABLE_PROCEDURES.contains(call.procedure()) -> {}
             default -> permissions.checkSuperuser();
         }
     }
 
-    static void checkCommand(Command command, Permissions permissions) {
+    static void checkCommand(Command command, Supplier<Permissions> permissions) {
         switch (command) {
             case Command.SetSetting _,
                     Command.ResetSetting _,
@@ -58,16 +60,12 @@ final class StatementPrivileges {
                     Command.Discard _ -> {}
             // These are checked against the catalog version that they change.
             case SchemaCommand _, Command.ChangeAccounts _ -> {}
-            default -> permissions.checkSuperuser();
+ default -> permissions.get().checkSuperuser();
         }
     }
 
-    private static void checkWrite(TableDefinition table, PlanNode source, Permissions permissions) {
+    private static void checkChange(TableDefinition table, Permissions permissions) {
         permissions.checkPrivilege(table, Privilege.WRITE);
-        checkReads(source, permissions);
-    }
-
-    private static void checkReads(PlanNode plan, Permissions permissions) {
-        Plans.listScannedTables(plan).forEach(table -> permissions.checkPrivilege(table, Privilege.READ));
+        permissions.checkPrivilege(table, Privilege.READ);
     }
 }

@@ -66,13 +66,12 @@ final class Transaction {
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
-    Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
+    Transaction(SessionServices services, Supplier<User> currentUser, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(),
                 services.cutResolver(),
                 services.systemTables(),
-                services.changeDetector(),
-                user);
+                services.changeDetector(), currentUser);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;

@@ -1,9 +1,7 @@
 package com.sonmar.gateway.system;
 
 import com.google.common.base.Joiner;
-import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
-import com.sonmar.gateway.security.Permissions;
 import com.sonmar.kafka.SourceRunner;
 import com.sonmar.kafka.SourceRunner.TaskStatus;
 import com.sonmar.kafka.TaskProgress;
@@ -57,7 +55,6 @@ public final class KafkaMonitoring {
 
     private static List<TaskStatus> readStatuses(SourceRunner runner, SystemContext context) {
         Catalog catalog = context.getCut().getCatalog();
-        Permissions permissions = new Permissions(context.getUser(), catalog);
-        return runner.readStatuses(catalog, table -> permissions.hasPrivilege(table, Privilege.READ));
+        return runner.readStatuses(catalog, context.getPermissions()::canReadAll);
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.system;
 
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Catalog;
@@ -13,6 +14,9 @@ public interface SystemContext {
     PinnedCut getCut();
 
     User getUser();
+
+    /** Returns the user's permissions, which are not those of an old cut. */
+    Permissions getPermissions();
 
     /** Returns the session's settings, by name. */
     Map<String, String> getSettings();

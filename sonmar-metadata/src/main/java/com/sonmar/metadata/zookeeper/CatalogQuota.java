@@ -124,7 +124,7 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
             case null -> edit.entry() == null;
             case Account account ->
                 latest.findAccount(account.name())
-                        .map(previous -> hasAllGrants(previous, account))
+                        .map(previous -> hasAllGrants(previous, account) && hasAllEntries(previous, account))
                         .orElseGet(() -> account.name().equals(Account.PUBLIC_NAME)
                                 && account.grants().isEmpty());
             default -> false;
@@ -135,6 +135,13 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
         return other.grants().entrySet().stream()
                 .allMatch(grant -> grant.getValue().stream()
                         .allMatch(privilege -> account.hasPrivilege(grant.getKey(), privilege)));
+    }
+
+    private static boolean hasAllEntries(Account account, Account other) {
+        return account.profile().settings().entrySet().containsAll(other.profile().settings().entrySet())
+                && account.profile().memberships().keySet().containsAll(other.profile().memberships().keySet())
+                && account.columnGrants().keySet().containsAll(other.columnGrants().keySet())
+                && account.defaultGrants().containsAll(other.defaultGrants());
     }
 
     private static long sumRetainedBytes(Iterable<CatalogChange> changes) {

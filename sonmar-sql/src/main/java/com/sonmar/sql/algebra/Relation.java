@@ -179,7 +179,7 @@ public final class Relation {
     /** Returns the optimized plan. */
     public PlanNode toPlan() {
         PlanNode comparable = Plans.rewriteExpressions(
-                VolatileCallBinder.bindPlan(plan),
+                DeniedColumns.removeMarkers(VolatileCallBinder.bindPlan(plan)),
                 expression -> Expressions.rewrite(expression, Relation::compareJsonbKeys));
         return ColumnPruner.pruneColumns(PredicatePushdown.pushPredicates(comparable));
     }

@@ -177,8 +177,7 @@ final class FromBinder {
         NamedRelations relations = context.getNamedRelations();
         Alias alias = relations.resolveAlias(reference);
         BoundQuery query = relations.findRelation(context, reference);
-        Source source = query == null
-                ? bindScan(context.getTable(reference), alias)
+        Source source = query == null ? bindRestrictedScan(context.getTable(reference), alias)
                 : toViewSource(query, reference.name(), alias);
         List<String> rowNames = query == null
                 ? relations.getStoredTable(context.getTable(reference)).columns().stream()
@@ -188,6 +187,14 @@ final class FromBinder {
         return new Source(
                 source.relation(),
                 source.scope().withReference(reference, relations.omitsWholeRows() ? List.of() : rowNames));
+    }
+
+    /** Like {@link #bindScan}, with only the rows and columns that the reader may see. */
+    private Source bindRestrictedScan(TableDefinition table, @Nullable Alias alias) {
+        Source all = bindScan(table, alias);
+        PlanNode.Scan scan = (PlanNode.Scan) all.relation().getUnoptimizedPlan();
+        ReadRestrictions restrictions = new ReadRestrictions(context, context.getNamedRelations().resolveAccess(table.id()));
+        return new Source(restrictions.restrictTable(all.relation(), scan.table(), scan.columns()), all.scope());
     }
 
     /** The outputs of {@code view} without a name become hidden fields of its row. */

@@ -145,7 +145,8 @@ final class FunctionBinder {
                 checkArgumentCount(call, 0, 0);
                 yield parameters.addSessionValue(new SessionValue.BackendProcessId(), DataType.INTEGER);
             }
-            case "current_user", "current_role", "session_user", "user" ->
+            case "session_user" -> parameters.addSessionValue(new SessionValue.SessionUserName(), DataType.TEXT);
+            case "current_user", "current_role", "user" ->
                 parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
             case "write nonce" -> parameters.addSessionValue(new SessionValue.WriteNonce(), DataType.TEXT);
             case "random" -> {

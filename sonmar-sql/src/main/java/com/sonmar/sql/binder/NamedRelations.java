@@ -1,5 +1,10 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.functions.expression.Expression;
+import java.util.HashSet;
+import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.common.security.RowPolicy;
+import java.util.function.Supplier;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Source;
@@ -38,6 +43,12 @@ final class NamedRelations {
 
     /** Receives the names of the view text that is being bound, if that text is to be rewritten. */
     private @Nullable NameUses uses;
+
+    /** The role with whose rights the text that is being bound reads relations. */
+    private long readerId = ReadAccess.CURRENT_USER_ID;
+
+    /** The tables whose policies are being bound. */
+    private final Set<Long> policyTableIds = new HashSet<>();
 
     private boolean omitsAddedSystemColumns;
     private int viewExpansionCount;
@@ -78,12 +89,26 @@ final class NamedRelations {
         if (view == null) {
             return null;
         }
-        BoundQuery query = bindViewText(context, view.sql(), view.sources(), view.timeZone(), null);
+        ReadAccess access = resolveAccess(view.id());
+        long outerReaderId = readerId;
+        readerId = access.sourceReaderId();
+        BoundQuery query;
+        try {
+            query = bindViewText(context, view.sql(), view.sources(), view.timeZone(), null);
+        } finally {
+            readerId = outerReaderId;
+        }
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
         if (query.outputs().size() != view.columns().size()) {
             throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
         }
-        return new BoundQuery(query.input(), names, query.outputs());
+        BoundQuery visible = new ReadRestrictions(context, access).restrictView(query, view);
+        return new BoundQuery(visible.input(), names, visible.outputs());
+    }
+
+    /** Returns what the text that is being bound reads of a table or view. */
+    ReadAccess resolveAccess(long relationId) {
+        return tables.resolveAccess(relationId, readerId);
     }
 
     void omitWholeRows() {
@@ -171,6 +196,23 @@ final class NamedRelations {
             Map<String, Source> viewSources,
             @Nullable String timeZone,
             @Nullable NameUses viewUses) {
+        return bindStoredText(context, viewSources, timeZone, viewUses,
+                () -> new QueryBinder(Environment.of(context)).bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax()));
+    }
+
+    /** Runs {@code binding} with the names of {@code condition}, which is a policy of {@code table}. */
+    Expression bindPolicyText(BindContext context, TableDefinition table, RowPolicy.Condition condition, Supplier<Expression> binding) {
+        if (!policyTableIds.add(table.id())) {
+            throw SqlState.INVALID_OBJECT_DEFINITION.toException("infinite recursion detected in policy for relation \"%s\"", table.name());
+        }
+        try {
+            return bindStoredText(context, condition.sources(), condition.timeZone(), null, binding);
+        } finally {
+            policyTableIds.remove(table.id());
+        }
+    }
+
+    private <T> T bindStoredText(BindContext context, Map<String, Source> viewSources, @Nullable String timeZone, @Nullable NameUses viewUses, Supplier<T> binding) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
                     "statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
@@ -185,8 +227,7 @@ final class NamedRelations {
         viewDepth++;
         context.enterNesting();
         try {
-            return new QueryBinder(Environment.of(context))
-                    .bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax());
+ return binding.get();
         } catch (SqlException e) {
             // Its offset refers to the view's text.
             throw new SonmarException(e.getState(), String.valueOf(e.getMessage()), e);

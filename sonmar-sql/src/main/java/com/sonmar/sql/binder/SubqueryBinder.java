@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import java.util.function.BiFunction;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -67,14 +68,16 @@ final class SubqueryBinder {
     }
 
     Expression bindArray() {
-        Expression element = getOnlyOutput();
+        return collectArray(query.input(), getOnlyOutput(), this::createScalar);
+    }
+
+    /** Returns the array of {@code element} over {@code rows}. {@code scalarFactory} makes a subquery of a relation and its output. */
+    static Expression collectArray(Relation rows, Expression element, BiFunction<Relation, Expression, Expression> scalarFactory) {
         DataType type = AggregateBinder.getArrayType(element.type());
-        Relation array = query.input()
-                .aggregate(List.of(), List.of(new AggregateCall("array_agg", List.of(element), false, null, type)));
-        return createScalar(
+        Relation array = rows.aggregate(List.of(), List.of(new AggregateCall("array_agg", List.of(element), false, null, type)));
+        return scalarFactory.apply(
                 array,
-                new Expression.Coalesce(
-                        List.of(array.getColumns().getFirst(), new Expression.Constant(new Value(type, List.of())))));
+                new Expression.Coalesce(List.of(array.getColumns().getFirst(), new Expression.Constant(new Value(type, List.of())))));
     }
 
     /** Binds {@code operands symbol ANY (subquery)} or, if {@code all}, {@code ALL}. */

@@ -1,114 +1,149 @@
 package com.sonmar.sql.parser;
-
-import com.sonmar.common.security.Privilege;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.sql.statement.AccountStatement;
-import com.sonmar.sql.statement.AccountStatement.Scope;
-import com.sonmar.sql.statement.AccountStatement.UserOptions;
-import java.util.EnumSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.sql.statement.SchemaCommand;
 import java.util.Set;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.syntax.StatementNode;
+import com.sonmar.sql.statement.AccountStatement.ChangeRelation;
+import com.sonmar.sql.statement.AccountStatement.RelationAction;
 
-/** Parses CREATE, ALTER and DROP USER, GRANT and REVOKE. */
+/** Parses an {@link AccountStatement}. It handles owners, row security and view options itself. */
 record AccountParser(TokenStream tokens) {
-    private static final Set<String> USER_VERBS = Keywords.toSet("create alter drop");
-    private static final Set<String> ROW_PRIVILEGES = Keywords.toSet("insert update delete");
-    private static final Set<String> USER_KEYWORDS = Keywords.toSet("current_role current_user group session_user");
+    private static final Set<String> ROW_SECURITY_VERBS = Keywords.toSet("enable disable force no");
+    private static final Set<String> OPTION_VERBS = Keywords.toSet("set reset");
+    private static final Set<String> TRUE_VALUES = Keywords.toSet("true on yes 1");
+    private static final Set<String> FALSE_VALUES = Keywords.toSet("false off no 0");
 
-    boolean isAtStatement() {
-        return tokens.isAt("grant")
-                || tokens.isAt("revoke")
-                || (tokens.peek().isKeywordIn(USER_VERBS) && tokens.peek(1).matches("user"));
-    }
-
-    AccountStatement parseStatement() {
-        String verb = tokens.next().text();
-        if (verb.equals("grant")) {
-            return new AccountStatement.Grant(parseScope("to"));
+    /** Returns null, and consumes nothing, if the cursor is at another statement. */
+    @Nullable
+    AccountStatement tryParseStatement() {
+        RoleParser roles = new RoleParser(tokens);
+        if (roles.isAtStatement()) {
+            return roles.parseStatement();
         }
-        if (verb.equals("revoke")) {
-            return new AccountStatement.Revoke(parseScope("from"));
+        if (tokens.acceptSequence("reassign", "owned", "by")) {
+            List<String> oldOwnerNames = roles.parseRoleNames();
+            tokens.expect("to");
+            return new AccountStatement.ReassignOwned(oldOwnerNames, roles.parseRoleName());
         }
-        tokens.expect("user");
-        if (verb.equals("drop")) {
+        if (tokens.acceptSequence("create", "policy")) {
+            return parseCreatePolicy();
+        }
+        if (tokens.acceptSequence("alter", "policy")) {
+            String name = tokens.parseIdentifier().name();
+            String tableName = parsePolicyTable();
+            tokens.refuse("rename", "renaming a policy");
+            return new ChangeRelation("ALTER POLICY", tableName, false,
+                    new AccountStatement.AlterPolicy(name, tokens.accept("to") ? roles.parseRoleNames() : null, parseCondition()));
+        }
+        if (tokens.acceptSequence("drop", "policy")) {
             boolean ifExists = tokens.acceptSequence("if", "exists");
-            return new AccountStatement.DropUser(tokens.parseList(this::parseUserName), ifExists);
+            String name = tokens.parseIdentifier().name();
+            String tableName = parsePolicyTable();
+            tokens.acceptAny("cascade", "restrict");
+            return new ChangeRelation("DROP POLICY", tableName, ifExists, new AccountStatement.DropPolicy(name));
         }
-        String name = parseUserName();
-        return verb.equals("create")
-                ? new AccountStatement.CreateUser(name, parseOptions())
-                : new AccountStatement.AlterUser(name, parseOptions());
+        AccountStatement grant = new GrantParser(tokens).tryParseStatement();
+        return grant != null || !tokens.isAt("alter") ? grant : tryParseAlterRelation();
     }
 
-    private UserOptions parseOptions() {
-        String password = null;
-        Boolean superuser = null;
-        tokens.accept("with");
-        while (!tokens.isAtStatementEnd()) {
-            if (tokens.accept("password") || tokens.acceptSequence("encrypted", "password")) {
-                password = tokens.accept("null")
-                        ? ""
-                        : tokens.expectKind(Token.Kind.STRING).text();
-            } else if (tokens.isAt("superuser") || tokens.isAt("nosuperuser")) {
-                superuser = tokens.next().matches("superuser");
-            } else if (!tokens.accept("login")) {
-                throw tokens.createUnsupportedError("a user option other than PASSWORD, SUPERUSER and NOSUPERUSER");
+    /** Parses the parenthesized options of a view. Each is false unless {@code hasValues}. */
+    Map<AccessOption, Boolean> parseViewOptions(boolean hasValues) {
+        Map<AccessOption, Boolean> options = new EnumMap<>(AccessOption.class);
+        for (StatementNode.Option option : tokens.parseParenthesizedList(createDefinitionParser()::parseOption)) {
+            String value = option.value().toLowerCase(Locale.ROOT);
+            if (!option.name().equals("security_invoker") && !option.name().equals("security_barrier")) {
+                throw SqlException.forUnsupported(option.offset(), "the view option " + option.name());
+            }
+            if (!TRUE_VALUES.contains(value) && !FALSE_VALUES.contains(value)) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException("invalid value for boolean option \"%s\": %s", option.name(), option.value());
+            }
+            options.put(AccessOption.valueOf(option.name().toUpperCase(Locale.ROOT)), hasValues && TRUE_VALUES.contains(value));
+        }
+        return options;
+    }
+
+    private @Nullable AccountStatement tryParseAlterRelation() {
+        int startIndex = tokens.getIndex();
+        for (SchemaCommand.RelationKind kind : SchemaCommand.RelationKind.values()) {
+            String tag = "ALTER " + kind.getKeywords();
+            if (tokens.acceptSequence(tag.toLowerCase(Locale.ROOT).split(" ", -1))) {
+                boolean ifExists = tokens.acceptSequence("if", "exists");
+                tokens.accept("only");
+                String name = createDefinitionParser().parsePublicTableName();
+                if (tryParseAction(kind) instanceof RelationAction action) {
+                    return new ChangeRelation(tag, name, ifExists, action);
+                }
+                break;
             }
         }
-        return new UserOptions(password, superuser);
+        tokens.rewindTo(startIndex);
+        return null;
     }
 
-    private Scope parseScope(String preposition) {
-        Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
-        if (tokens.accept("all")) {
-            tokens.accept("privileges");
-            privileges.addAll(EnumSet.allOf(Privilege.class));
-        } else {
-            privileges.addAll(tokens.parseList(this::parsePrivilege));
+    private @Nullable RelationAction tryParseAction(SchemaCommand.RelationKind kind) {
+        if (tokens.acceptSequence("owner", "to")) {
+            return new AccountStatement.SetOwner(new RoleParser(tokens).parseRoleName());
         }
-        tokens.refuse("(", "a column privilege");
+        if (kind == SchemaCommand.RelationKind.VIEW && tokens.peek().isKeywordIn(OPTION_VERBS) && tokens.peek(1).matches("(")) {
+            return new AccountStatement.SetOptions(parseViewOptions(tokens.next().matches("set")));
+        }
+        if (!tokens.peek().isKeywordIn(ROW_SECURITY_VERBS)) {
+            return null;
+        }
+        String verb = tokens.next().text();
+        boolean isForce = verb.equals("force") || tokens.accept("force");
+        return tokens.acceptSequence("row", "level", "security")
+                ? new AccountStatement.SetOptions(Map.of(
+                        isForce ? AccessOption.FORCE_ROW_SECURITY : AccessOption.ROW_SECURITY, verb.equals("enable") || verb.equals("force")))
+                : null;
+    }
+
+    private AccountStatement parseCreatePolicy() {
+        String name = tokens.parseIdentifier().name();
+        String tableName = parsePolicyTable();
+        boolean permissive = tokens.acceptSequence("as", "permissive") || !tokens.acceptSequence("as", "restrictive");
+        boolean selectOnly = !tokens.acceptSequence("for", "all") && tokens.acceptSequence("for", "select");
+        tokens.refuse("for", "a policy for INSERT, UPDATE or DELETE");
+        List<String> roleNames = tokens.accept("to") ? new RoleParser(tokens).parseRoleNames() : List.of(Account.PUBLIC_NAME);
+        if (!(parseCondition() instanceof String sql)) {
+            throw tokens.createUnsupportedError("a policy without USING");
+        }
+        return new ChangeRelation("CREATE POLICY", tableName, false, new AccountStatement.CreatePolicy(name, permissive, selectOnly, roleNames, sql));
+    }
+
+    private String parsePolicyTable() {
         tokens.expect("on");
-        List<String> tableNames = null;
-        if (!tokens.acceptSequence("all", "tables", "in", "schema", "public")) {
-            tokens.accept("table");
-            tableNames = tokens.parseList(() -> {
-                tokens.acceptSequence("public", ".");
-                return parseName();
-            });
-        }
-        tokens.expect(preposition);
-        List<String> userNames = tokens.parseList(this::parseUserName);
-        tokens.refuse("with", "WITH GRANT OPTION");
-        tokens.refuse("granted", "GRANTED BY");
-        if (tokens.isAt("cascade") || tokens.isAt("restrict")) {
-            throw tokens.createUnsupportedError("CASCADE or RESTRICT for a privilege");
-        }
-        return new Scope(privileges, tableNames, userNames);
+        return createDefinitionParser().parsePublicTableName();
     }
 
-    private Privilege parsePrivilege() {
-        if (tokens.acceptAny("read", "select")) {
-            return Privilege.READ;
+    /** Returns the text of the USING clause's expression, or null if there is no such clause. */
+    private @Nullable String parseCondition() {
+        String sql = null;
+        if (tokens.accept("using")) {
+            tokens.expect("(");
+            int startOffset = tokens.getOffset();
+            ShapeBuilder shape = new ShapeBuilder();
+            new QueryParser(tokens, shape).getExpressionParser().parseExpression();
+            if (shape.getParameterCount() > 0) {
+                throw new SqlException(SqlState.UNDEFINED_PARAMETER, startOffset, "a policy cannot have parameters");
+            }
+            sql = tokens.getTextSince(startOffset);
+            tokens.expect(")");
         }
-        if (tokens.accept("write")) {
-            return Privilege.WRITE;
-        }
-        if (tokens.accept("admin")) {
-            return Privilege.ADMIN;
-        }
-        throw tokens.createUnsupportedError(
-                tokens.peek().isKeywordIn(ROW_PRIVILEGES)
-                        ? "a separate privilege for INSERT, UPDATE or DELETE (WRITE covers all three)"
-                        : "a privilege other than READ, SELECT, WRITE and ADMIN");
+        tokens.refuse("with", "WITH CHECK in a policy");
+        return sql;
     }
 
-    private String parseUserName() {
-        if (tokens.peek().isKeywordIn(USER_KEYWORDS)) {
-            throw tokens.createUnsupportedError("a keyword in place of a user's name");
-        }
-        return parseName();
-    }
-
-    private String parseName() {
-        return tokens.parseIdentifier().name();
+    private DefinitionParser createDefinitionParser() {
+        return new DefinitionParser(tokens, new QueryParser(tokens, new ShapeBuilder()));
     }
 }

@@ -91,7 +91,9 @@ final class CommandParser {
             tokens.accept("session");
         }
         tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
-        tokens.refuse("role", "SET ROLE");
+        if (!tokens.peek(1).matches("to") && !tokens.peek(1).matches("=") && tokens.accept("role")) {
+            return new SetSetting("role", tokens.parseOptionValue(), local);
+        }
         tokens.refuse("constraints", "SET CONSTRAINTS");
         if (tokens.accept("transaction")) {
             tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses queries and their clauses. */
 final class QueryParser {
     private static final int MAX_SET_OPERAND_COUNT = 2500;
-    private static final String DATABASE_NAME = "sonmar";
+    static final String DATABASE_NAME = "sonmar";
     static final Set<String> SELECT_LIST_ENDS =
             Keywords.toSet("from where group having order limit offset fetch union intersect except");
     private static final Set<String> JOIN_STARTS = Keywords.toSet("join inner left right full cross natural");

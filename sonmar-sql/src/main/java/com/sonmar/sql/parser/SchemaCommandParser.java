@@ -1,5 +1,8 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.common.security.AccessOption;
+import java.util.EnumMap;
+import java.util.Map;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.SchemaCommand;
@@ -68,7 +71,7 @@ final class SchemaCommandParser {
         }
         if (acceptKeywords("create materialized view")) {
             boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
-            SchemaCommand.CreateView view = parseCreateView(false);
+            SchemaCommand.CreateView view = parseCreateView(false, () -> tokens.refuse("with", "an option of a materialized view"));
             skipDataClause();
             return new SchemaCommand.CreateMaterializedView(view, ifNotExists);
         }
@@ -84,9 +87,14 @@ final class SchemaCommandParser {
         if (!orReplace && !tokens.acceptSequence("create", "view")) {
             return null;
         }
-        SchemaCommand view = parseCreateView(orReplace);
+        Map<AccessOption, Boolean> options = new EnumMap<>(AccessOption.class);
+        SchemaCommand.CreateView view = parseCreateView(orReplace, () -> {
+            if (tokens.accept("with")) {
+                options.putAll(new AccountParser(tokens).parseViewOptions(true));
+            }
+        });
         tokens.refuse("with", "WITH CHECK OPTION");
-        return view;
+        return options.isEmpty() ? view : new SchemaCommand.CreateViewWithOptions(view, options);
     }
 
     private boolean acceptKeywords(String keywords) {
@@ -137,12 +145,12 @@ final class SchemaCommandParser {
         return new SchemaCommand.CreateIndex(table, columnNames);
     }
 
-    private SchemaCommand.CreateView parseCreateView(boolean orReplace) {
+    private SchemaCommand.CreateView parseCreateView(boolean orReplace, Runnable optionParser) {
         String name = definitions.parsePublicTableName();
         List<String> columnNames = tokens.parseOptionalIdentifierList().stream()
                 .map(Identifier::name)
                 .toList();
-        tokens.refuse("with", "a view option");
+        optionParser.run();
         tokens.expect("as");
         int startOffset = tokens.getOffset();
         queries.parseQuery(queries.parseCommonTables());

@@ -1,5 +1,6 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.sql.statement.AccountStatement;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.sonmar.common.type.DataType;
@@ -122,9 +123,8 @@ public final class SqlParser {
         if (sourceCommand != null) {
             return sourceCommand;
         }
-        AccountParser accounts = new AccountParser(tokens);
-        if (accounts.isAtStatement()) {
-            return new Command.ChangeAccounts(accounts.parseStatement());
+        if (new AccountParser(tokens).tryParseStatement() instanceof AccountStatement accountStatement) {
+            return new Command.ChangeAccounts(accountStatement);
         }
         SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS)
                 ? new SchemaCommandParser(tokens).tryParseCommand()

@@ -67,6 +67,11 @@ final class TokenStream {
         return index;
     }
 
+    /** Moves the cursor back to a result of {@link #getIndex}. */
+    void rewindTo(int earlierIndex) {
+        index = earlierIndex;
+    }
+
     /** Returns the tokens from {@code startIndex} to the cursor. */
     List<Token> getTokensSince(int startIndex) {
         return tokens.subList(startIndex, index);

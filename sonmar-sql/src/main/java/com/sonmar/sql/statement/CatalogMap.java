@@ -24,6 +24,12 @@ public enum CatalogMap implements SessionValue {
     PRIVILEGES,
     /** A boolean, by user name. */
     SUPERUSERS,
+    /** {@code MEMBER} and, if the privileges are inherited, {@code USAGE}, by {@code memberName/roleOid}. */
+    MEMBERSHIPS,
+    /** Like {@link #PRIVILEGES}, by {@code roleName/schemaOid}. */
+    SCHEMA_PRIVILEGES,
+    /** {@code SELECT}, by {@code roleName/relationOid}, and by that with {@code /columnName} or {@code /columnNumber}. */
+    COLUMN_PRIVILEGES,
     /** By lower-case name. */
     SETTINGS
 }

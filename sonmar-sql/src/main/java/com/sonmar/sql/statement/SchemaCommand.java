@@ -1,5 +1,7 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.security.AccessOption;
+import java.util.Map;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.Option;
@@ -57,6 +59,14 @@ public sealed interface SchemaCommand extends Command {
         @Override
         public String getTag() {
             return "CREATE VIEW";
+        }
+    }
+
+    /** CREATE VIEW with a WITH clause. */
+    record CreateViewWithOptions(CreateView view, Map<AccessOption, Boolean> options) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return view.getTag();
         }
     }
 

@@ -1,13 +1,20 @@
 package com.sonmar.sql.statement;
+import com.sonmar.execution.plan.PlanNode;
 
 /** A value that the session supplies on each execution. */
 public sealed interface SessionValue
-        permits SessionValue.BackendProcessId, SessionValue.UserName, SessionValue.WriteNonce, CatalogMap {
+        permits SessionValue.BackendProcessId, SessionValue.UserName, SessionValue.SessionUserName, SessionValue.PolicySubquery, SessionValue.WriteNonce, CatalogMap {
     /** {@code pg_backend_pid()}, as an integer. */
     record BackendProcessId() implements SessionValue {}
 
     /** {@code current_user} and its synonyms, as text. */
     record UserName() implements SessionValue {}
+
+    /** {@code session_user}, which SET ROLE does not change. */
+    record SessionUserName() implements SessionValue {}
+
+    /** The only value of {@code plan} at the statement's cut. The plan's parameters are earlier session values. */
+    record PolicySubquery(PlanNode plan) implements SessionValue {}
 
     /** A random text for each execution of a write. A query has none, since its rerun must return the same rows. */
     record WriteNonce() implements SessionValue {}

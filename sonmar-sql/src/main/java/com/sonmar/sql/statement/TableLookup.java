@@ -30,4 +30,9 @@ public interface TableLookup {
     default Optional<List<Column>> findSystemTable(String qualifiedName) {
         return Optional.empty();
     }
+
+    /** Returns what the role {@code readerId} reads of a table or view. */
+    default ReadAccess resolveAccess(long relationId, long readerId) {
+        return ReadAccess.UNRESTRICTED;
+    }
 }

@@ -99,22 +99,30 @@ pg_indexes_size($1::regclass) RETURN 0::bigint;
 pg_database_size($1::text) RETURN lookup($1, 'RELATION_SIZES')::bigint;
 pg_database_size($1::oid) RETURN pg_relation_size($1);
 
--- Privileges. Only a superuser creates objects.
+-- Privileges
 has_table_privilege($1::text, $2::regclass, $3::text) RETURN
     regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
         lookup(quote_ident($1)::regrole::oid || '/' || $2::oid, 'PRIVILEGES'), left($1 || $2::oid, 0)), ',');
 has_table_privilege($1::oid, $2::regclass, $3::text) RETURN has_table_privilege(pg_get_userbyid($1), $2, $3);
 has_table_privilege($1::regclass, $2::text) RETURN has_table_privilege(current_user, $1, $2);
-has_any_column_privilege($1::text, $2::regclass, $3::text) RETURN has_table_privilege($1, $2, $3);
-has_any_column_privilege($1::regclass, $2::text) RETURN has_table_privilege($1, $2);
-has_column_privilege($1::regclass, $2::text, $3::text) RETURN has_table_privilege($1, $3);
-has_column_privilege($1::regclass, $2::integer, $3::text) RETURN has_table_privilege($1, $3);
+has_any_column_privilege($1::text, $2::regclass, $3::text) RETURN
+    has_table_privilege($1, $2, $3) OR ($3 ~* 'select' AND lookup($1 || '/' || $2::oid, 'COLUMN_PRIVILEGES') IS NOT NULL);
+has_any_column_privilege($1::regclass, $2::text) RETURN has_any_column_privilege(current_user, $1, $2);
+has_column_privilege($1::text, $2::regclass, $3::text, $4::text) RETURN has_table_privilege($1, $2, $4)
+    OR ($4 ~* 'select' AND lookup($1 || '/' || $2::oid || '/' || $3, 'COLUMN_PRIVILEGES') IS NOT NULL);
+has_column_privilege($1::regclass, $2::text, $3::text) RETURN has_column_privilege(current_user, $1, $2, $3);
+has_column_privilege($1::regclass, $2::integer, $3::text) RETURN has_column_privilege($1, $2::text, $3);
 has_schema_privilege($1::text, $2::regnamespace, $3::text) RETURN
-    $2::oid > 0 AND ($3 ~* 'usage' OR lookup($1, 'SUPERUSERS')::boolean);
+    regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
+        lookup($1 || '/' || $2::oid, 'SCHEMA_PRIVILEGES'), left($1 || $2::oid, 0)), ',');
 has_schema_privilege($1::regnamespace, $2::text) RETURN has_schema_privilege(current_user, $1, $2);
 has_database_privilege($1::text, $2::text, $3::text) RETURN
     $2 = current_database() AND ($3 ~* 'connect' OR lookup($1, 'SUPERUSERS')::boolean);
-pg_has_role($1::text, $2::text) RETURN $1 = current_user OR lookup(current_user, 'SUPERUSERS')::boolean;
+pg_has_role($1::text, $2::text, $3::text) RETURN
+    regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
+        lookup($1 || '/' || quote_ident($2)::regrole::oid, 'MEMBERSHIPS'), left($1 || $2, 0)), ',');
+pg_has_role($1::text, $2::oid, $3::text) RETURN pg_has_role($1, pg_get_userbyid($2), $3);
+pg_has_role($1::text, $2::text) RETURN pg_has_role(current_user, $1, $2);
 pg_has_role($1::oid, $2::text) RETURN pg_has_role(pg_get_userbyid($1), $2);
 has_database_privilege($1::text, $2::text) RETURN has_database_privilege(current_user, $1, $2);
 

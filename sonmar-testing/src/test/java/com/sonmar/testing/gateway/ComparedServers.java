@@ -2,6 +2,14 @@ package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import com.sonmar.testing.operations.OutsidePrograms;
+import java.nio.file.Path;
+import org.assertj.core.api.SoftAssertions;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import com.sonmar.testsupport.PostgresOracle;
@@ -51,7 +59,54 @@ final class ComparedServers implements BeforeAllCallback, AfterAllCallback {
     }
 
     static Connection openConnection(String url) throws SQLException {
-        return DriverManager.getConnection("jdbc:" + url.replace("sonmar@", ""), "sonmar", "");
+        return openConnection(url, "sonmar");
+    }
+
+    static Connection openConnection(String url, String user) throws SQLException {
+        return DriverManager.getConnection("jdbc:" + url.replace("sonmar@", ""), user, "");
+    }
+
+    /** Asserts that each line of {@code resource} has one outcome on both servers. A line that starts with {@code NAME> } runs in that user's session. */
+    void compareScript(String resource) throws Exception {
+        List<String> lines = StatementOutcome.readScript(resource);
+        List<StatementOutcome> expectedOutcomes = runScript(getPostgresUrl(), lines);
+        List<StatementOutcome> outcomes = runScript(getSonmarUrl(), lines);
+        SoftAssertions softly = new SoftAssertions();
+        for (int index = 0; index < lines.size(); index++) {
+            softly.assertThat(expectedOutcomes.get(index).state()).as(lines.get(index)).isNotEqualTo("42601");
+            softly.assertThat(outcomes.get(index)).as("line %d: %s", index + 1, lines.get(index)).isEqualTo(expectedOutcomes.get(index));
+        }
+        softly.assertAll();
+    }
+
+    /** Asserts that psql prints the same for {@code commands} on both servers, and returns that. */
+    String compareWithPsql(Path directory, List<String> commands) throws Exception {
+        Path script = Files.write(directory.resolve("commands.sql"), commands);
+        return compareObservations(url -> {
+            try (OutsidePrograms.Run run = OutsidePrograms.startProgram(
+                    directory, OutsidePrograms.findOnPath("psql").getPath(), "--no-psqlrc", "--file", script.toString(), url)) {
+                return run.waitForOutput();
+            }
+        });
+    }
+
+    private static List<StatementOutcome> runScript(String url, List<String> lines) throws SQLException {
+        Map<String, Connection> connectionsByUser = new HashMap<>();
+        List<StatementOutcome> outcomes = new ArrayList<>();
+        try {
+            for (String line : lines) {
+                String[] parts = (line.matches("\\w+> .*") ? line : "sonmar> " + line).split("> ", 2);
+                if (!connectionsByUser.containsKey(parts[0])) {
+                    connectionsByUser.put(parts[0], openConnection(url, parts[0]));
+                }
+                outcomes.add(StatementOutcome.run(connectionsByUser.get(parts[0]), parts[1]));
+            }
+        } finally {
+            for (Connection connection : connectionsByUser.values()) {
+                connection.close();
+            }
+        }
+        return outcomes;
     }
 
     String getSonmarUrl() {

@@ -1,0 +1,133 @@
+package com.sonmar.gateway.security;
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import java.util.stream.Collectors;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.security.DefaultGrant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import java.util.Set;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.schema.StagingNames;
+import com.sonmar.sql.binder.TableAlterations;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.sql.statement.AccountStatement.ChangeGrants;
+
+/** Checks and applies GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. */
+record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
+    /** A grantee with more grants on dropped relations has those removed that no cut needs, when it gets a default grant. */
+    private static final int MAX_STALE_GRANT_COUNT = 100;
+
+    void applyStatement(ChangeGrants change) {
+        Catalog catalog = draft.getCatalog();
+        switch (change.target()) {
+            case AccountStatement.Relations(List<String> names) -> changeRelationGrants(change, names, names::contains);
+            case AccountStatement.AllRelations(List<String> schemaNames) -> {
+                List<Schema> schemas = schemaNames.stream().map(catalog::getSchema).toList();
+                changeRelationGrants(change,
+                        schemas.stream().flatMap(schema -> catalog.listRelationNames(schema).stream()).filter(name -> !StagingNames.isStagingName(name)).toList(),
+                        name -> schemas.contains(catalog.getSchemaOf(name)));
+            }
+            case AccountStatement.Schemas(List<String> names) -> names.forEach(name -> changeSchemaGrants(change, catalog.getSchema(name)));
+            case AccountStatement.FutureRelations future -> changeDefaultGrants(change, future);
+        }
+    }
+
+    /** Adds the default grants of the current role for its new relation. */
+    void grantDefaults(long relationId, Schema schema) {
+        long creatorId = draft.getPermissions().getCurrentRole().id();
+        Catalog catalog = draft.getCatalog();
+        for (Account account : catalog.getAccounts()) {
+            Set<Privilege> privileges = account.defaultGrants().stream()
+                    .filter(grant -> grant.creatorId() == creatorId && (grant.schemaId() == null || grant.schemaId() == schema.id()))
+                    .map(DefaultGrant::privilege)
+                    .collect(Collectors.toSet());
+            if (!privileges.isEmpty()) {
+                AccountDraft grantee = draft.editAccount(account);
+                removeStaleGrants(grantee);
+                AccountDraft.changeSet(grantee.grants, relationId, true, privileges);
+            }
+        }
+    }
+
+    /** A model that is rebuilt every hour would otherwise grow its grantees without bound. */
+    private void removeStaleGrants(AccountDraft grantee) {
+        Catalog catalog = draft.getCatalog();
+        Set<Long> staleIds = new HashSet<>(grantee.grants.keySet());
+        staleIds.removeIf(id -> catalog.findRelationName(id).isPresent());
+        catalog.getSchemas().forEach(schema -> staleIds.remove(schema.id()));
+        if (staleIds.size() > MAX_STALE_GRANT_COUNT) {
+            DroppedTables.listGrantedTables(catalog, catalogStore).forEach(table -> staleIds.remove(table.id()));
+            grantee.grants.keySet().removeAll(staleIds);
+        }
+    }
+
+    /** A REVOKE also covers the dropped tables whose names {@code isInScope} accepts, which older cuts still read. */
+    private void changeRelationGrants(ChangeGrants change, List<String> names, Predicate<String> isInScope) {
+        Catalog catalog = draft.getCatalog();
+        List<TableDefinition> droppedTables = change.isGrant()
+                ? List.of()
+                : DroppedTables.listGrantedTables(catalog, catalogStore).stream().filter(table -> isInScope.test(table.name())).toList();
+        for (String name : names) {
+            if (catalog.hasRelation(name) || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {
+                long id = catalog.getRelationId(name);
+                draft.getPermissions().checkRelationPrivilege(id, name, Privilege.ADMIN);
+                List<Column> columns = catalog.findView(id).map(View::columns).orElseGet(() -> catalog.getTable(id).definition().columns());
+                changeGrants(change, id, change.columnNames().stream()
+                        .map(column -> columns.get(TableAlterations.getColumnIndex(name, columns, column)).id()).collect(Collectors.toSet()));
+            }
+        }
+        for (TableDefinition table : droppedTables) {
+            // The ADMIN of a table that has taken the name is checked above.
+            if (catalog.findTable(table.name()).isEmpty()) {
+                draft.getPermissions().checkPrivilege(table, Privilege.ADMIN);
+            }
+            changeGrants(change, table.id(), table.columns().stream()
+                    .filter(column -> change.columnNames().contains(column.name())).map(Column::id).collect(Collectors.toSet()));
+        }
+    }
+
+    private void changeSchemaGrants(ChangeGrants change, Schema schema) {
+        draft.getPermissions().checkOwner(schema.ownerId(), "schema " + schema.name());
+        if (!change.isGrant() && schema.equals(Schema.PUBLIC) && change.privileges().contains(Privilege.USAGE) && change.roleNames().contains(Account.PUBLIC_NAME)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("revoking USAGE on schema public from every role is not supported");
+        }
+        changeGrants(change, schema.id(), Set.of());
+    }
+
+    private void changeGrants(ChangeGrants change, long objectId, Set<Integer> columnIds) {
+        for (String roleName : change.roleNames()) {
+            AccountDraft grantee = draft.editGrantee(roleName);
+            AccountDraft.changeSet(grantee.grants, objectId, change.isGrant(), change.privileges());
+            AccountDraft.changeSet(grantee.columnGrants, objectId, change.isGrant(), columnIds);
+            if (!change.isGrant() && change.privileges().contains(Privilege.READ)) {
+                grantee.columnGrants.remove(objectId);
+            }
+        }
+    }
+
+    private void changeDefaultGrants(ChangeGrants change, AccountStatement.FutureRelations future) {
+        Set<DefaultGrant> grants = new HashSet<>();
+        for (String creatorName : future.creatorNames()) {
+            Account creator = draft.getPermissions().resolveRole(creatorName);
+            draft.getPermissions().checkMember(creator);
+            for (Privilege privilege : change.privileges()) {
+                if (future.schemaNames().isEmpty()) {
+                    grants.add(new DefaultGrant(creator.id(), null, privilege));
+                }
+                future.schemaNames().forEach(name -> grants.add(new DefaultGrant(creator.id(), draft.getCatalog().getSchema(name).id(), privilege)));
+            }
+        }
+        for (String roleName : change.roleNames()) {
+            Set<DefaultGrant> heldGrants = draft.editGrantee(roleName).defaultGrants;
+            heldGrants.removeAll(grants);
+            heldGrants.addAll(change.isGrant() ? grants : Set.of());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package com.sonmar.gateway.security;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.metadata.Catalog;
+import java.util.List;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.security.RowPolicy;
+import java.util.Set;
+
+/**
+ * Decides what a session's statements read. A plan that was bound for one reader is valid for an equal one.
+ *
+ * @param rejectsPolicies whether {@code row_security} is off
+ */
+public record Reader(Permissions permissions, boolean rejectsPolicies) {
+    private static final ReadAccess DENIED = new ReadAccess(Set.of(), null, false, ReadAccess.CURRENT_USER_ID, false);
+
+    /** Returns what the role {@code readerId} reads of a table or view of {@code definitions}, which may be the catalog of an old cut. */
+    public ReadAccess resolveAccess(long relationId, long readerId, Catalog definitions) {
+        Permissions rights = readerId == ReadAccess.CURRENT_USER_ID
+                ? permissions
+                : permissions.getRoles().findRole(readerId).map(role -> Permissions.forRole(role, permissions.catalog())).orElse(null);
+        if (rights == null) {
+            return DENIED;
+        }
+        if (definitions.findView(relationId).orElse(null) instanceof View view) {
+            return resolveViewAccess(view, readerId, rights, definitions);
+        }
+        if (rights.isSuperuser()) {
+            return ReadAccess.UNRESTRICTED;
+        }
+        if (!canUseSchema(relationId, rights, definitions)) {
+            return DENIED;
+        }
+        List<RowPolicy> policies = rights.findPolicies(relationId);
+        return new ReadAccess(rights.findReadableColumns(relationId), policies, policies != null && rejectsPolicies, ReadAccess.CURRENT_USER_ID, false);
+    }
+
+    /**
+     * A role without a privilege on the view reads its sources with its own rights. A text that has since been replaced or dropped has only the
+     * current user's, since a grant may be meant for a narrower one.
+     */
+    private ReadAccess resolveViewAccess(View view, long readerId, Permissions rights, Catalog definitions) {
+        Catalog latest = permissions.catalog();
+        RelationAccess access = latest.getAccess(view.id());
+        if (access.options().contains(AccessOption.SECURITY_INVOKER)
+                || latest.findView(view.id()).filter(current -> current.sql().equals(view.sql()) && current.sources().equals(view.sources())).isEmpty()) {
+            return ReadAccess.UNRESTRICTED;
+        }
+        Set<Integer> columnIds = canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
+        if (columnIds != null && columnIds.isEmpty()) {
+            return new ReadAccess(null, null, false, readerId, false);
+        }
+        boolean isBarrier = access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
+        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier);
+    }
+
+    private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {
+        return rights.hasSchemaPrivilege(rights.catalog().getSchemaOf(definitions.findRelationName(relationId).orElse("")), Privilege.USAGE);
+    }
+}

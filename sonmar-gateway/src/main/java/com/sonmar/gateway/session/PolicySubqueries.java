@@ -1,0 +1,44 @@
+package com.sonmar.gateway.session;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
+import com.sonmar.functions.expression.Expressions;
+import java.util.List;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.coordinator.QueryOptions;
+import com.google.common.collect.Streams;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
+
+/** Evaluates the subqueries of row policies. They always read the newest rows, so an old cut gives no role the access that it had then. */
+record PolicySubqueries(GatewaySession session) {
+    /** Returns the only value of {@code plan}. {@code freshCut} is the statement's cut, or null if that may be old. */
+    Value evaluatePlan(PlanNode plan, @Nullable PinnedCut freshCut) {
+        PinnedCut cut = freshCut != null ? freshCut : session.getCuts().getSharedCut();
+        Transaction transaction = session.getTransaction();
+        PlanNode current = freshCut != null ? plan : updateScans(plan, transaction.getSchemaChanges().getCatalog(cut));
+        Optional<PlanNode> overlaid = transaction.overlayChanges(current, cut);
+        QueryOptions options = new QueryOptions(
+                session.getUser().name(), session.getTimeZone(), session.getVariables().isOn(SessionVariable.CACHE) && overlaid.isEmpty());
+        List<DataType> types = plan.getOutputTypes();
+        Batch row = Batch.concatenate(types, session.getServices().queryRunner().run(overlaid.orElse(current), cut, options).readAll());
+        return new Value(types.getFirst(), row.getColumn(0).getObject(0));
+    }
+
+    private static PlanNode updateScans(PlanNode plan, Catalog catalog) {
+        if (!(plan instanceof PlanNode.Scan(TableDefinition table, List<Integer> columns))) {
+            return Plans.rewriteInputs(plan, input -> updateScans(input, catalog));
+        }
+        TableDefinition current = catalog.getTable(table.id()).definition();
+        List<Integer> currentIds = Lists.transform(current.columns(), Column::id);
+        PlanNode scan = new PlanNode.Scan(current, columns.stream()
+                .map(index -> index < 0 ? index : currentIds.indexOf(table.columns().get(index).id())).toList());
+        return new PlanNode.Project(scan, Streams.zip(Plans.getColumns(scan).stream(), plan.getOutputTypes().stream(), Expressions::cast).toList());
+    }
+}

@@ -1,0 +1,65 @@
+package com.sonmar.sql.binder;
+import java.util.ArrayList;
+import com.sonmar.common.schema.Column;
+import com.sonmar.sql.algebra.DeniedColumns;
+import com.sonmar.functions.expression.Expression;
+import java.util.function.IntFunction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.sql.algebra.Relation;
+import com.sonmar.common.security.RowPolicy;
+import java.util.Set;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.CatalogObject.View;
+
+/** Limits a table or view to the rows and columns of {@code access}. */
+record ReadRestrictions(BindContext context, ReadAccess access) {
+    /** {@code scan} outputs the columns of {@code table} with the indexes {@code columnIndexes}. */
+    Relation restrictTable(Relation scan, TableDefinition table, List<Integer> columnIndexes) {
+        Relation rows = scan;
+        if (access.columnIds() instanceof Set<Integer> columnIds && columnIds.isEmpty()) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException("permission denied for table %s: it needs the READ privilege", table.name());
+        }
+        if (access.policies() instanceof List<RowPolicy> policies) {
+            if (access.rejectsPolicies()) {
+                throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                        "query would be affected by row-level security policy for table \"%s\"", table.name());
+            }
+            rows = scan.filter(new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index))).bindPolicies(policies));
+        }
+        return denyColumns(rows, "table " + table.name(), output -> columnIndexes.get(output) < 0 ? null : table.columns().get(columnIndexes.get(output)));
+    }
+
+    BoundQuery restrictView(BoundQuery query, View view) {
+        if (access.columnIds() == null && !access.isBarrier()) {
+            return query;
+        }
+        Relation rows = query.toRelation();
+        // Other operators keep their filters before those of the enclosing query.
+        if (access.isBarrier() && Plans.containsNode(rows.getUnoptimizedPlan(), node -> node instanceof PlanNode.Join || node instanceof PlanNode.Apply)) {
+            rows = rows.limit(QueryBinder.NO_LIMIT, QueryBinder.NO_LIMIT);
+        }
+        return BoundQuery.of(denyColumns(rows, "view " + view.name(), view.columns()::get), query.names());
+    }
+
+    /** {@code columns} returns the column of each output of {@code rows}, or null for a hidden one. */
+    private Relation denyColumns(Relation rows, String relationLabel, IntFunction<@Nullable Column> columns) {
+        if (!(access.columnIds() instanceof Set<Integer> columnIds)) {
+            return rows;
+        }
+        List<Expression> outputs = new ArrayList<>(rows.getColumns());
+        for (int index = 0; index < outputs.size(); index++) {
+            Column column = columns.apply(index);
+            if (column == null || !columnIds.contains(column.id())) {
+                outputs.set(index, DeniedColumns.createMarker(
+                        "permission denied for %s: %s needs the READ privilege".formatted(relationLabel, column == null ? "a hidden column" : "column " + column.name()),
+                        outputs.get(index).type()));
+            }
+        }
+        return rows.project(outputs);
+    }
+}

@@ -1,0 +1,21 @@
+package com.sonmar.sql.statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.common.security.RowPolicy;
+import java.util.Set;
+
+/**
+ * What one role reads of a table or view. Roles with equal values share their plans.
+ *
+ * @param columnIds the readable columns; null for all of them, and empty if the role may not read the relation
+ * @param policies the policies of a table that apply to the role; null if row security does not
+ * @param rejectsPolicies whether the session has turned {@code row_security} off, which makes a filtered read an error
+ * @param sourceReaderId the role with whose rights a view reads its sources
+ * @param isBarrier whether a view has the option {@code security_barrier}
+ */
+public record ReadAccess(@Nullable Set<Integer> columnIds, @Nullable List<RowPolicy> policies, boolean rejectsPolicies, long sourceReaderId, boolean isBarrier) {
+    /** In place of a role's ID, it stands for the role that runs the statement. */
+    public static final long CURRENT_USER_ID = -1;
+
+    public static final ReadAccess UNRESTRICTED = new ReadAccess(null, null, false, CURRENT_USER_ID, false);
+}
