@@ -106,6 +106,7 @@ Each file here records one design decision: the problem, the options with their 
 - [processes-and-transport](processes-and-transport.md): The RPC transport, and one process for each node.
 - [jvm-warm-up](jvm-warm-up.md): The cost of starting JVMs, and the class archive.
 - [security](security.md): Loopback without passwords, or TLS and SCRAM throughout.
+- [row-policies](row-policies.md): Where privileges and row policies apply, and why caches and old cuts respect them.
 - [scale](scale.md): What failed at 3M changes a second and at a thousand processes.
 
 ## Testing and measurement

@@ -11,6 +11,9 @@ import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.gateway.audit.AuditEvent;
+import com.sonmar.gateway.audit.AuditLog;
+import com.sonmar.gateway.audit.AuditTableWriter;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
@@ -51,6 +54,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway role: it serves the PostgreSQL protocol and the HTTP API over one read path and one write path. */
 public final class GatewayNode implements RoleService {
@@ -63,6 +67,7 @@ public final class GatewayNode implements RoleService {
     private final SourceRunner sourceRunner;
     private final ReadinessProbe readinessProbe;
     private final PgwireServer sqlServer;
+    private final @Nullable AuditTableWriter auditWriter;
     private final Duration drainTimeout;
     private volatile long drainStartNanos;
 
@@ -109,11 +114,14 @@ public final class GatewayNode implements RoleService {
         QueryAdmission admission = new QueryAdmission(
                 context.settings().get(GatewaySettings.MIN_CONCURRENT_QUERIES), Ticker.systemTicker());
         context.meterRegistry().gauge("sonmar.query.queued", admission, QueryAdmission::getQueuedCount);
+        String auditTableName = settings.get(GatewaySettings.AUDIT_TABLE);
+        AuditLog auditLog = new AuditLog(context.self().name(), !auditTableName.isEmpty());
         SessionServices services = new SessionServices(
                 new Planner(),
                 admission,
                 new LoadShedder(settings.get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(settings.get(GatewaySettings.SLOW_QUERY_TIME)),
+                auditLog,
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,
@@ -129,12 +137,9 @@ public final class GatewayNode implements RoleService {
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
                 new SourceCatalog(sourceServices),
-                Map.of(
-                        "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
-                        "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS)),
-                        "sonmar.object_store_bucket", settings.get(ArchiveSettings.BUCKET),
-                        "sonmar.object_store_region", settings.get(ArchiveSettings.REGION)));
+                describeCluster(settings));
 
+        auditWriter = auditLog.isEnabled() ? new AuditTableWriter(services, auditTableName) : null;
         systemTables.register(QueryTable.createTable(services));
         systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), services));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
@@ -143,9 +148,7 @@ public final class GatewayNode implements RoleService {
                 GatewaySession.createFactory(services),
                 new PgwireServer.Limits(
                         settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes, User.ADMIN.name()),
-                new ClientSecurity(
-                        ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null),
-                        authenticator::findVerifier));
+                createClientSecurity(settings, services));
         services.sessions().attachServer(sqlServer, context.rpcServer());
         Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
                 .register(context.meterRegistry());
@@ -194,9 +197,27 @@ public final class GatewayNode implements RoleService {
                 objectStore;
                 coordinator;
                 writeService;
-                sourceRunner) {
+                sourceRunner;
+                auditWriter) {
             sqlServer.close();
         }
+    }
+
+    private static ClientSecurity createClientSecurity(Settings settings, SessionServices services) {
+        return new ClientSecurity(
+                ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null),
+                services.authenticator()::findVerifier,
+                services.authenticator()::findPasswordCheck,
+                (userName, address, processId, error) ->
+                        services.auditLog().recordEvent(AuditEvent.forLogin(userName, address, processId, error)));
+    }
+
+    private static Map<String, String> describeCluster(Settings settings) {
+        return Map.of(
+                "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
+                "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS)),
+                "sonmar.object_store_bucket", settings.get(ArchiveSettings.BUCKET),
+                "sonmar.object_store_region", settings.get(ArchiveSettings.REGION));
     }
 
     private static int getBufferLimit(Settings settings, Setting<Long> setting) {

@@ -37,6 +37,23 @@ public final class GatewaySettings {
     public static final Setting<Duration> SLOW_QUERY_TIME = Setting.ofDuration(
             "gateway.slow-query-time", "10s", "A query that takes this long is logged, as a failed one is.");
 
+    public static final Setting<String> AUDIT_TABLE = Setting.ofText(
+            "security.audit-table",
+            "",
+            "Table to which gateways append logins, DDL, erasures and denied statements. They create it. Empty turns the audit log off.");
+    public static final Setting<String> LDAP_URL = Setting.ofText(
+            "security.ldap-url",
+            "",
+            "`ldaps://HOST[:PORT]` of the server that checks the passwords of the members of security.ldap-role.");
+    public static final Setting<String> LDAP_USER_DN = Setting.ofText(
+            "security.ldap-user-dn",
+            "",
+            "Name with which a user binds to the LDAP server, in which `{user}` is the user's name.");
+    public static final Setting<String> LDAP_ROLE = Setting.ofText(
+            "security.ldap-role",
+            "ldap_users",
+            "Role whose direct and indirect members sign in through security.ldap-url.");
+
     public static final List<Setting<?>> ALL = List.of(
             MAX_CONNECTIONS,
             MIN_CONCURRENT_QUERIES,
@@ -44,7 +61,11 @@ public final class GatewaySettings {
             SLOW_QUERY_TIME,
             MAX_MESSAGE_SIZE,
             MAX_HTTP_RESULT_SIZE,
-            DRAIN_TIMEOUT);
+            DRAIN_TIMEOUT,
+            AUDIT_TABLE,
+            LDAP_URL,
+            LDAP_USER_DN,
+            LDAP_ROLE);
 
     private GatewaySettings() {}
 }

@@ -1,14 +1,13 @@
 package com.sonmar.metadata;
 
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
-import com.sonmar.common.schema.CatalogObject.Schema;
-import java.util.Set;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
 import com.sonmar.common.schema.CatalogObject.IdleTables;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.TableDefinition;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +94,9 @@ public final class Catalog {
         for (CatalogObject object : catalog.objectsById.values()) {
             if (object instanceof CatalogObject.Account account) {
                 catalog.accountsByName.put(account.name(), account);
-            } else if (object instanceof Schema schema) { catalog.schemasByName.put(schema.name(), schema); }
+            } else if (object instanceof Schema schema) {
+                catalog.schemasByName.put(schema.name(), schema);
+            }
         }
         return catalog;
     }
@@ -186,7 +188,9 @@ public final class Catalog {
     }
 
     public Optional<CatalogObject.Account> findAccount(long accountId) {
-        return objectsById.get(accountId) instanceof CatalogObject.Account account ? Optional.of(account) : Optional.empty();
+        return objectsById.get(accountId) instanceof CatalogObject.Account account
+                ? Optional.of(account)
+                : Optional.empty();
     }
 
     /** Returns the access of a table or view, which is the default one if none is stored. */
@@ -202,7 +206,8 @@ public final class Catalog {
 
     /** Returns {@code public} and then the stored schemas. */
     public List<Schema> getSchemas() {
-        return Stream.concat(Stream.of(Schema.PUBLIC), schemasByName.values().stream()).toList();
+        return Stream.concat(Stream.of(Schema.PUBLIC), schemasByName.values().stream())
+                .toList();
     }
 
     public Optional<Schema> findSchema(String name) {
@@ -211,7 +216,8 @@ public final class Catalog {
 
     /** Returns the schema, or throws SQLSTATE 3F000. */
     public Schema getSchema(String name) {
-        return findSchema(name).orElseThrow(() -> SqlState.INVALID_SCHEMA_NAME.toException("schema \"%s\" does not exist", name));
+        return findSchema(name)
+                .orElseThrow(() -> SqlState.INVALID_SCHEMA_NAME.toException("schema \"%s\" does not exist", name));
     }
 
     /** Returns the schema of a table or view. Outside {@code public}, its name is that of its schema, a period and its own. */
@@ -222,19 +228,25 @@ public final class Catalog {
 
     /** Returns the names of the tables and then of the views in {@code schema}. */
     public List<String> listRelationNames(Schema schema) {
-        return Stream.concat(tables.stream().map(Catalog::getName), getViews().stream().map(CatalogObject.View::name))
+        return Stream.concat(
+                        tables.stream().map(Catalog::getName),
+                        getViews().stream().map(CatalogObject.View::name))
                 .filter(name -> getSchemaOf(name).id() == schema.id())
                 .toList();
     }
 
     /** Returns the name of the table or view with {@code relationId}. */
     public Optional<String> findRelationName(long relationId) {
-        return findTable(relationId).map(Catalog::getName).or(() -> findView(relationId).map(CatalogObject.View::name));
+        return findTable(relationId)
+                .map(Catalog::getName)
+                .or(() -> findView(relationId).map(CatalogObject.View::name));
     }
 
     /** Returns the ID of the table or view, or throws SQLSTATE 42P01. */
     public long getRelationId(String name) {
-        return findView(name).map(CatalogObject.View::id).orElseGet(() -> getTable(name).definition().id());
+        return findView(name)
+                .map(CatalogObject.View::id)
+                .orElseGet(() -> getTable(name).definition().id());
     }
 
     public List<CatalogObject.KafkaSource> getKafkaSources() {

@@ -9,6 +9,11 @@ public interface Client {
     /** Returns the ID in the connection's cancel key, which is random, so that it also tells the sessions of several servers apart. */
     int getProcessId();
 
+    /** Like {@link #getProcessId}, but returns 0 for a client without a connection. */
+    default int getLoggedProcessId() {
+        return getProcessId();
+    }
+
     void sendNotice(Severity severity, SqlState state, String message);
 
     /** Asks the client for the data of COPY FROM STDIN. The stream ends at CopyDone and throws at CopyFail. */

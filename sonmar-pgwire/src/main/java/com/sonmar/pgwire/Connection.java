@@ -36,6 +36,7 @@ final class Connection implements Client {
     private static final int CANCEL_REQUEST_CODE = 80_877_102;
     private static final int SSL_REQUEST_CODE = 80_877_103;
     private static final int GSS_REQUEST_CODE = 80_877_104;
+    private static final int CLEARTEXT_PASSWORD_CODE = 3;
     private static final int MAX_STARTUP_BYTES = 10_000;
     private static final int STARTUP_TIMEOUT_MILLIS = 60_000;
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
@@ -56,6 +57,9 @@ final class Connection implements Client {
     private MemoryReservation messageMemory = () -> {};
     /** Throws if the verifier that the client has matched is no longer its user's. */
     private Runnable verifierCheck = () -> {};
+
+    /** Takes the error of the login, or null for its success. It has no effect outside a login. */
+    private Consumer<@Nullable SonmarException> loginReporter = _ -> {};
 
     private Map<String, String> reportedParameters = Map.of();
     private Runnable copyStartListener = () -> {};
@@ -97,6 +101,11 @@ final class Connection implements Client {
                     return null;
                 } else {
                     StartupMessage startup = negotiateVersion(code >>> 16, code & 0xffff, body);
+                    loginReporter = error -> {
+                        loginReporter = _ -> {};
+                        security.loginListener()
+                                .onLogin(startup.user(), socket.getInetAddress(), key.processId(), error);
+                    };
                     authenticateUser(startup.user(), security);
                     socket.setSoTimeout(0);
                     return startup;
@@ -115,6 +124,7 @@ final class Connection implements Client {
                 QueryHandler handler = new QueryHandler(session, statements, writer, cancellation, activity)) {
             // The client sets the pace of the exchange, so the password or the user may have been replaced meanwhile.
             verifierCheck.run();
+            loginReporter.accept(null);
             activity.setUser(session.getUserId(), startup.user());
             inputExhaustedListener = session::onInputExhausted;
             copyStartListener = handler::reportWriteGroup;
@@ -186,6 +196,7 @@ final class Connection implements Client {
     }
 
     void sendFatalError(SonmarException error) {
+        loginReporter.accept(error);
         writer.discardHeldOutput();
         writer.writeError("FATAL", error);
         writer.flush();
@@ -236,6 +247,15 @@ final class Connection implements Client {
             throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                     "the server requires TLS; connect with sslmode=verify-full");
         }
+        if (security.passwordCheckLookup().apply(userName).orElse(null) instanceof Consumer<String> passwordCheck) {
+            passwordCheck.accept(readCleartextPassword());
+            verifierCheck = () -> {
+                if (security.passwordCheckLookup().apply(userName).isEmpty()) {
+                    throw ScramVerifier.toAuthenticationError(userName);
+                }
+            };
+            return;
+        }
         if (!(security.verifierLookup().apply(userName).orElse(null) instanceof ScramVerifier verifier)) {
             return;
         }
@@ -248,6 +268,17 @@ final class Connection implements Client {
                 throw ScramVerifier.toAuthenticationError(userName);
             }
         };
+    }
+
+    private String readCleartextPassword() {
+        writer.writeAuthentication(CLEARTEXT_PASSWORD_CODE, new byte[0]);
+        writer.flush();
+        char type = reader.readHeader();
+        if (type != 'p') {
+            throw SqlState.PROTOCOL_VIOLATION.toException(
+                    "expected a password, but the message has type 0x%02X", (int) type);
+        }
+        return reader.readBody(MAX_STARTUP_BYTES).readString();
     }
 
     private StartupMessage negotiateVersion(int majorVersion, int minorVersion, MessageBody body) {

@@ -91,7 +91,8 @@ public final class Planner {
         if (shape == null) {
             return StatementBinder.bind(statement, tables, parameterTypes);
         }
-        CacheEntry entry = getOrCreateEntry(new CacheKey(shape.key(), List.copyOf(parameterTypes), List.of()), statement, tables);
+        CacheEntry entry =
+                getOrCreateEntry(new CacheKey(shape.key(), List.copyOf(parameterTypes), List.of()), statement, tables);
         return switch (entry.template()) {
             case BoundStatement.Query query ->
                 new BoundStatement.Query(
@@ -114,7 +115,9 @@ public final class Planner {
         if (entry != null && entry.relations().areUnchanged(tables)) {
             return entry;
         }
-        if (entry != null && key.accesses().isEmpty() && entry.relations().findOtherAccesses(tables).orElse(null) instanceof List<Object> accesses) {
+        if (entry != null
+                && key.accesses().isEmpty()
+                && entry.relations().findOtherAccesses(tables).orElse(null) instanceof List<Object> accesses) {
             return getOrCreateEntry(new CacheKey(key.shape(), key.parameterTypes(), accesses), statement, tables);
         }
         missCount.increment();

@@ -1,10 +1,10 @@
 package com.sonmar.sql;
 
-import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.TableLookup;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +32,14 @@ final class RecordingLookup implements TableLookup {
 
         /** Returns what the role of {@code current} reads of these relations, or nothing if that is what was recorded. */
         Optional<List<Object>> findOtherAccesses(TableLookup current) {
-            List<Resolution> accesses = resolutions.stream().filter(resolution -> resolution.relation() instanceof ReadAccess).toList();
+            List<Resolution> accesses = resolutions.stream()
+                    .filter(resolution -> resolution.relation() instanceof ReadAccess)
+                    .toList();
             return new UsedRelations(accesses).areUnchanged(current)
                     ? Optional.empty()
-                    : Optional.of(accesses.stream().<Object>map(access -> access.request().apply(current)).toList());
+                    : Optional.of(accesses.stream()
+                            .<Object>map(access -> access.request().apply(current))
+                            .toList());
         }
 
         boolean areUnchanged(TableLookup current) {
@@ -85,7 +89,8 @@ final class RecordingLookup implements TableLookup {
 
     @Override
     public ReadAccess resolveAccess(long relationId, long readerId) {
-        return recordRequest(tables -> Optional.of(tables.resolveAccess(relationId, readerId))).orElseThrow();
+        return recordRequest(tables -> Optional.of(tables.resolveAccess(relationId, readerId)))
+                .orElseThrow();
     }
 
     UsedRelations getUsedRelations() {

@@ -209,10 +209,10 @@ class PlannerTest {
             COPY stores FROM STDIN (DELIMITER ';;') | 0A000
             COPY stores FROM STDIN (HEADER, HEADER) | 42601
             COPY stores FROM 'stores.csv' | 0A000
-            ALTER USER CURRENT_USER PASSWORD 'secret' | 0A000
-            GRANT READ ON stores TO GROUP analysts | 0A000
+            ALTER USER ann VALID UNTIL 'infinity' | 0A000
+            GRANT READ ON stores TO ann WITH GRANT OPTION | 0A000
             GRANT READ ON stores TO ann GRANTED BY bob | 0A000
-            REVOKE READ ON stores FROM ann CASCADE | 0A000
+            CREATE POLICY own ON stores FOR UPDATE USING (true) | 0A000
             """)
     void refusesInvalidStatement(String sql, String expectedCode) {
         assertErrorCode(sql, expectedCode);

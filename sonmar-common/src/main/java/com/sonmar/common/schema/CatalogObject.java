@@ -1,17 +1,17 @@
 package com.sonmar.common.schema;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.DefaultGrant;
-import java.util.Objects;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.security.RoleFlag;
 import com.sonmar.common.security.RoleProfile;
 import com.sonmar.common.security.RowPolicy;
-import com.sonmar.common.security.Privilege;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the catalog versions beside tables. Unlike a table, it is never sent to workers. */
@@ -106,7 +106,8 @@ public sealed interface CatalogObject {
      * The owner, options and row policies of a table or view. A relation without this object belongs to the built-in user. That of a table
      * with row security outlasts the table, since older cuts still read it.
      */
-    record RelationAccess(long relationId, long ownerId, Set<AccessOption> options, List<RowPolicy> policies) implements CatalogObject {
+    record RelationAccess(long relationId, long ownerId, Set<AccessOption> options, List<RowPolicy> policies)
+            implements CatalogObject {
         private static final long FIRST_OBJECT_ID = -(1L << 62);
 
         public static long toObjectId(long relationId) {
@@ -142,8 +143,15 @@ public sealed interface CatalogObject {
      * @param grants by the ID of a table, view or schema
      * @param columnGrants the IDs of the columns that it may read, by the ID of a table or view
      */
-    record Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants,
-            Map<Long, Set<Integer>> columnGrants, Set<DefaultGrant> defaultGrants, RoleProfile profile)
+    record Account(
+            long id,
+            String name,
+            @Nullable String verifier,
+            boolean superuser,
+            Map<Long, Set<Privilege>> grants,
+            Map<Long, Set<Integer>> columnGrants,
+            Set<DefaultGrant> defaultGrants,
+            RoleProfile profile)
             implements CatalogObject {
         public static final String PUBLIC_NAME = "public";
 
@@ -158,7 +166,8 @@ public sealed interface CatalogObject {
         }
 
         /** Defines a plain user. */
-        public Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants) {
+        public Account(
+                long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants) {
             this(id, name, verifier, superuser, grants, Map.of(), Set.of(), RoleProfile.DEFAULT);
         }
 

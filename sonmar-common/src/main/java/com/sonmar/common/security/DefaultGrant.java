@@ -1,4 +1,5 @@
 package com.sonmar.common.security;
+
 import org.jspecify.annotations.Nullable;
 
 /** A privilege on each relation that the role {@code creatorId} creates in {@code schemaId}, or if that is null in any schema. */

@@ -1,4 +1,5 @@
 package com.sonmar.common.security;
+
 import java.util.Set;
 
 /** What a role may do with a relation or a schema. None implies another. */

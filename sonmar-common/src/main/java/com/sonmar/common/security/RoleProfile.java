@@ -1,4 +1,5 @@
 package com.sonmar.common.security;
+
 import java.util.Map;
 import java.util.Set;
 
@@ -9,6 +10,7 @@ import java.util.Set;
  * @param memberships whether the role has the ADMIN OPTION, by the ID of the role that it is a member of
  * @param settings the values with which its sessions start, by name
  */
-public record RoleProfile(Set<RoleFlag> flags, int connectionLimit, Map<Long, Boolean> memberships, Map<String, String> settings) {
+public record RoleProfile(
+        Set<RoleFlag> flags, int connectionLimit, Map<Long, Boolean> memberships, Map<String, String> settings) {
     public static final RoleProfile DEFAULT = new RoleProfile(Set.of(), -1, Map.of(), Map.of());
 }

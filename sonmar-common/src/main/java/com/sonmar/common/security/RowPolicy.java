@@ -1,4 +1,5 @@
 package com.sonmar.common.security;
+
 import com.sonmar.common.schema.CatalogObject;
 import java.util.Map;
 import java.util.Set;

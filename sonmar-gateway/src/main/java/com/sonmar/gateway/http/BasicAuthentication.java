@@ -2,21 +2,24 @@ package com.sonmar.gateway.http;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.audit.AuditEvent;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
-import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 
 /** HTTP Basic authentication (RFC 7617) with the SQL accounts. */
-record BasicAuthentication(Authenticator authenticator) {
+record BasicAuthentication(Authenticator authenticator, AuditLog auditLog) {
     static final String CHALLENGE = "Basic realm=\"Sonmar\", charset=\"UTF-8\"";
     private static final String SCHEME = "Basic ";
 
     /** Returns the request's user, or throws an SQLSTATE of class 28. */
-    User authenticateRequest(Headers headers) {
-        String header = headers.getFirst("Authorization");
+    User authenticateRequest(HttpExchange exchange) {
+        String header = exchange.getRequestHeaders().getFirst("Authorization");
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             if (authenticator.hasAdminPassword()) {
                 throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
@@ -36,6 +39,12 @@ record BasicAuthentication(Authenticator authenticator) {
             throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                     "the Authorization header is not USER:PASSWORD in Base64");
         }
-        return authenticator.authenticateUser(credentials[0], credentials[1]);
+        try {
+            return authenticator.authenticateUser(credentials[0], credentials[1]);
+        } catch (SonmarException e) {
+            auditLog.recordEvent(AuditEvent.forLogin(
+                    credentials[0], exchange.getRemoteAddress().getAddress(), 0, e));
+            throw e;
+        }
     }
 }

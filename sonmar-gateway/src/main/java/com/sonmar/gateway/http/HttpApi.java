@@ -40,7 +40,7 @@ public final class HttpApi implements HttpHandler {
         this.queryMemory = queryMemory;
         this.icebergCatalog = icebergCatalog;
         metrics = services.metrics();
-        authentication = new BasicAuthentication(services.authenticator());
+        authentication = new BasicAuthentication(services.authenticator(), services.auditLog());
 
         queryEndpoint = new QueryEndpoint(services, limits);
         eventsEndpoint = new EventsEndpoint(services);
@@ -61,7 +61,7 @@ public final class HttpApi implements HttpHandler {
     }
 
     private HttpReply routeRequest(HttpExchange exchange, MemoryBudget resultBudget) throws IOException {
-        User user = authentication.authenticateRequest(exchange.getRequestHeaders());
+        User user = authentication.authenticateRequest(exchange);
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");

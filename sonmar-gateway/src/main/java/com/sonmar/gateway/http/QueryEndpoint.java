@@ -1,12 +1,12 @@
 package com.sonmar.gateway.http;
 
-import com.google.common.collect.Maps;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -58,7 +58,8 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
         Map<String, String> settings = Maps.filterValues(
-                Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, "")), value -> !value.isEmpty());
+                Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, "")),
+                value -> !value.isEmpty());
         try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
                 GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {

@@ -8,7 +8,12 @@ import com.sonmar.pgwire.PreparedStatements;
 import java.io.InputStream;
 
 /** The client of an HTTP query, which has no connection state and no channel for notices or COPY. */
-final class RequestClient implements Client {
+public final class RequestClient implements Client {
+    @Override
+    public int getLoggedProcessId() {
+        return 0;
+    }
+
     @Override
     public int getProcessId() {
         throw toUnsupported("pg_backend_pid()");

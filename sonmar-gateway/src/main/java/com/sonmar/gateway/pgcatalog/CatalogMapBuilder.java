@@ -2,24 +2,24 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
-import com.sonmar.common.schema.CatalogObject.Account;
-import java.util.stream.Collectors;
-import com.sonmar.gateway.security.Permissions;
-import com.sonmar.common.security.Privilege;
-import com.sonmar.gateway.security.Roles;
-import java.util.Set;
 import com.sonmar.archive.SnapshotTotals;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TypeOids;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.Roles;
 import com.sonmar.sql.statement.CatalogMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +77,12 @@ final class CatalogMapBuilder {
             case MEMBERSHIPS -> snapshot.listPermissions().forEach(this::putMemberships);
             case SCHEMA_PRIVILEGES -> snapshot.listPermissions().forEach(this::putSchemaPrivileges);
             case COLUMN_PRIVILEGES -> {
-                List<CatalogRelation> relations = snapshot.streamRelations().filter(relation -> relation.isTable() || relation.view() != null).toList();
-                snapshot.listPermissions().forEach(permissions -> relations.forEach(relation -> putColumnPrivileges(permissions, relation)));
+                List<CatalogRelation> relations = snapshot.streamRelations()
+                        .filter(relation -> relation.isTable() || relation.view() != null)
+                        .toList();
+                snapshot.listPermissions()
+                        .forEach(permissions ->
+                                relations.forEach(relation -> putColumnPrivileges(permissions, relation)));
             }
             case SETTINGS ->
                 snapshot.context()
@@ -113,25 +117,35 @@ final class CatalogMapBuilder {
     private void putMemberships(Permissions permissions) {
         Roles roles = permissions.getRoles();
         Account member = permissions.getCurrentRole();
-        for (Account role : member.superuser() ? roles.listRoles() : roles.collectRoles(member, _ -> true).values()) {
-            putEntry(member.name() + "/" + ObjectIds.forUser(role.id()), permissions.hasRightsOf(role.id()) ? "MEMBER,USAGE" : "MEMBER");
+        for (Account role : member.superuser()
+                ? roles.listRoles()
+                : roles.collectRoles(member, _ -> true).values()) {
+            putEntry(
+                    member.name() + "/" + ObjectIds.forUser(role.id()),
+                    permissions.hasRightsOf(role.id()) ? "MEMBER,USAGE" : "MEMBER");
         }
     }
 
     private void putSchemaPrivileges(Permissions permissions) {
-        snapshot.mapSchemaOids().forEach((name, oid) -> putEntry(
-                permissions.user().name() + "/" + oid,
-                Privilege.OF_SCHEMA.stream()
-                        .filter(privilege -> permissions.catalog().findSchema(name)
-                                .map(schema -> permissions.hasSchemaPrivilege(schema, privilege))
-                                .orElse(privilege == Privilege.USAGE || permissions.isSuperuser()))
-                        .sorted().map(Privilege::name).collect(Collectors.joining(","))));
+        snapshot.mapSchemaOids()
+                .forEach((name, oid) -> putEntry(
+                        permissions.user().name() + "/" + oid,
+                        Privilege.OF_SCHEMA.stream()
+                                .filter(privilege -> permissions
+                                        .catalog()
+                                        .findSchema(name)
+                                        .map(schema -> permissions.hasSchemaPrivilege(schema, privilege))
+                                        .orElse(privilege == Privilege.USAGE || permissions.isSuperuser()))
+                                .sorted()
+                                .map(Privilege::name)
+                                .collect(Collectors.joining(","))));
     }
 
     private void putColumnPrivileges(Permissions permissions, CatalogRelation relation) {
         if (permissions.findReadableColumns(relation.access().relationId()) instanceof Set<Integer> columnIds) {
             String key = permissions.user().name() + "/" + relation.oid();
-            relation.columns().stream().filter(column -> columnIds.contains(column.id()))
+            relation.columns().stream()
+                    .filter(column -> columnIds.contains(column.id()))
                     .flatMap(column -> Stream.of(key, key + "/" + column.id(), key + "/" + column.name()))
                     .forEach(columnKey -> putEntry(columnKey, "SELECT"));
         }

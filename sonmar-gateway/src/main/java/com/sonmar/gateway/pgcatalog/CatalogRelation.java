@@ -2,8 +2,8 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.google.common.base.Splitter;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -30,11 +30,12 @@ record CatalogRelation(
         List<Column> columns,
         @Nullable TableEntry table,
         @Nullable View view,
-        Map<Integer, String> comments, RelationAccess access) {
+        Map<Integer, String> comments,
+        RelationAccess access) {
     static final String USER_SCHEMA = "public";
 
-/** No object has this ID, so a system table has no grants. */
-private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
+    /** No object has this ID, so a system table has no grants. */
+    private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
 
     static List<CatalogRelation> listRelations(Catalog catalog, SystemTables systemTables) {
         List<CatalogRelation> relations = new ArrayList<>();
@@ -45,7 +46,10 @@ private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
                     parts.getFirst(),
                     parts.getLast(),
                     table.getColumns(),
-                    null, null, Map.of(), SYSTEM_ACCESS));
+                    null,
+                    null,
+                    Map.of(),
+                    SYSTEM_ACCESS));
         }
         for (TableEntry entry : catalog.getTables()) {
             TableDefinition table = entry.definition();
@@ -57,7 +61,8 @@ private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
                         table.columns(),
                         entry,
                         null,
-                        catalog.getComments(table.id()), catalog.getAccess(table.id())));
+                        catalog.getComments(table.id()),
+                        catalog.getAccess(table.id())));
             }
         }
         for (View view : catalog.getViews()) {
@@ -68,7 +73,8 @@ private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
                     view.columns(),
                     null,
                     view,
-                    catalog.getComments(view.id()), catalog.getAccess(view.id())));
+                    catalog.getComments(view.id()),
+                    catalog.getAccess(view.id())));
         }
         return relations;
     }

@@ -1,23 +1,23 @@
 package com.sonmar.gateway.pgcatalog;
 
-import java.util.LinkedHashMap;
-import com.sonmar.gateway.security.Roles;
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.Roles;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.binder.ViewDefinition;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects that one statement sees. Statistics are those of the archive, so they lag by the tiering interval. */
 record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive archive) {
-    
+
     private static final int MAX_CONCURRENT_READS = 16;
 
     Stream<CatalogRelation> streamRelations() {
@@ -75,14 +75,19 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** Returns the OIDs of the system's and the users' schemas, by name. */
     Map<String, Long> mapSchemaOids() {
         Map<String, Long> oidsByName = new LinkedHashMap<>(ObjectIds.SCHEMAS);
-        context.getCatalog().getSchemas().forEach(schema -> oidsByName.put(schema.name(), ObjectIds.forSchema(schema.id())));
+        context.getCatalog()
+                .getSchemas()
+                .forEach(schema -> oidsByName.put(schema.name(), ObjectIds.forSchema(schema.id())));
         return oidsByName;
     }
 
     /** Returns the permissions of each role. A policy may test them, so they are the latest, and not those of the cut. */
     List<Permissions> listPermissions() {
         Catalog latest = context.getPermissions().catalog();
-        return new Roles(latest).listRoles().stream().map(role -> Permissions.forRole(role, latest)).toList();
+        return new Roles(latest)
+                .listRoles().stream()
+                        .map(role -> Permissions.forRole(role, latest))
+                        .toList();
     }
 
     /** Returns {@code statistic} of each table's snapshot, by OID. */
@@ -106,7 +111,9 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     Stream<Grant> streamGrants() {
         List<Permissions> users = listPermissions();
         return streamRelations()
-                .flatMap(relation -> users.stream().map(permissions -> new Grant(permissions.user(), relation, listPrivileges(permissions, relation))))
+                .flatMap(relation -> users.stream()
+                        .map(permissions ->
+                                new Grant(permissions.user(), relation, listPrivileges(permissions, relation))))
                 .filter(grant -> !grant.privileges().isEmpty());
     }
 

@@ -15,7 +15,7 @@ final class InformationSchemaRows {
     private InformationSchemaRows() {}
 
     static Stream<CatalogRow> listSchemas(CatalogSnapshot snapshot) {
- return snapshot.mapSchemaOids().keySet().stream()
+        return snapshot.mapSchemaOids().keySet().stream()
                 .map(name -> new CatalogRow()
                         .set("catalog_name", DATABASE_NAME)
                         .set("schema_name", name)

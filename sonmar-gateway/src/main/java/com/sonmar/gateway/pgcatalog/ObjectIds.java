@@ -1,7 +1,7 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.collect.ImmutableMap;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.gateway.security.User;

@@ -87,18 +87,18 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             case "pg_cursors" -> ServerRows.listCursors(snapshot);
             case "pg_database" -> ServerRows.listDatabases();
             case "pg_namespace" -> ServerRows.listSchemas(snapshot);
-            
+
             case "pg_settings" -> ServerRows.listSettings(snapshot);
             case "pg_stat_activity" -> ServerRows.listSessions(snapshot);
             case "pg_tablespace" -> ServerRows.listTablespaces();
             case "pg_timezone_names" -> ServerRows.listTimeZones(snapshot);
             case "pg_auth_members" -> AccessRows.listMemberships(snapshot);
-case "pg_db_role_setting" -> AccessRows.listRoleSettings(snapshot);
-case "pg_default_acl" -> AccessRows.listDefaultGrants(snapshot);
-case "pg_policies" -> AccessRows.listPolicyDefinitions(snapshot);
-case "pg_policy" -> AccessRows.listPolicies(snapshot);
-case "pg_roles" -> AccessRows.listRoles(snapshot);
-case "pg_user" -> AccessRows.listUsers(snapshot);
+            case "pg_db_role_setting" -> AccessRows.listRoleSettings(snapshot);
+            case "pg_default_acl" -> AccessRows.listDefaultGrants(snapshot);
+            case "pg_policies" -> AccessRows.listPolicyDefinitions(snapshot);
+            case "pg_policy" -> AccessRows.listPolicies(snapshot);
+            case "pg_roles" -> AccessRows.listRoles(snapshot);
+            case "pg_user" -> AccessRows.listUsers(snapshot);
             case "columns" -> InformationSchemaRows.listColumns(snapshot);
             case "constraint_column_usage" -> InformationSchemaRows.listConstraintColumns(snapshot);
             case "key_column_usage" -> InformationSchemaRows.listKeyColumns(snapshot);

@@ -1,17 +1,16 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.common.security.AccessOption;
-import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.metadata.Catalog;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.SnapshotTotals;
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.TypeOids;
+import com.sonmar.metadata.Catalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code pg_catalog} that describe relations. A primary key appears as a constraint with an index. */
 final class RelationRows {
@@ -38,12 +38,21 @@ final class RelationRows {
                                 .set("relreplident", relation.isTable() ? "d" : "n")
                                 .set("relhasindex", relation.isKeyed())
                                 .set("relhasrules", !relation.isTable())
-.set("relrowsecurity", relation.access().options().contains(AccessOption.ROW_SECURITY))
-.set("relforcerowsecurity", relation.access().options().contains(AccessOption.FORCE_ROW_SECURITY))
-.set("relacl", AccessRows.findRelationAcl(snapshot.context().getCatalog(), relation.access()))
+                                .set(
+                                        "relrowsecurity",
+                                        relation.access().options().contains(AccessOption.ROW_SECURITY))
+                                .set(
+                                        "relforcerowsecurity",
+                                        relation.access().options().contains(AccessOption.FORCE_ROW_SECURITY))
+                                .set(
+                                        "relacl",
+                                        AccessRows.findRelationAcl(
+                                                snapshot.context().getCatalog(), relation.access()))
                                 .set(
                                         "reloptions",
-                                        relation.table() == null ? findViewOptions(relation.access()) : listOptions(relation.table().definition()))),
+                                        relation.table() == null
+                                                ? findViewOptions(relation.access())
+                                                : listOptions(relation.table().definition()))),
                 snapshot.streamKeyedTables()
                         .map(table -> createClass(
                                         table,
@@ -57,12 +66,18 @@ final class RelationRows {
 
     static Stream<CatalogRow> listAttributes(CatalogSnapshot snapshot) {
         Catalog catalog = snapshot.context().getCatalog();
-        List<Account> grantees = catalog.getAccounts().stream().filter(account -> !account.columnGrants().isEmpty()).toList();
+        List<Account> grantees = catalog.getAccounts().stream()
+                .filter(account -> !account.columnGrants().isEmpty())
+                .toList();
         return snapshot.streamRelations()
                 .flatMap(relation -> Stream.concat(
                         relation.columns().stream()
                                 .map(column -> createAttribute(relation.oid(), column, column.id())
-                                        .set("attnotnull", !column.nullable()).set("attacl", AccessRows.findColumnAcl(catalog, relation.access(), grantees, column.id()))),
+                                        .set("attnotnull", !column.nullable())
+                                        .set(
+                                                "attacl",
+                                                AccessRows.findColumnAcl(
+                                                        catalog, relation.access(), grantees, column.id()))),
                         Streams.mapWithIndex(
                                 relation.getKeyColumns().stream(),
                                 (column, index) -> createAttribute(relation.getKeyOid(), column, index + 1))));
@@ -130,7 +145,8 @@ final class RelationRows {
                         .withZeroDefaults()
                         .set("schemaname", table.schema())
                         .set("tablename", table.name())
-                        .set("tableowner", snapshot.getOwnerName(table)).set("rowsecurity", table.access().options().contains(AccessOption.ROW_SECURITY))
+                        .set("tableowner", snapshot.getOwnerName(table))
+                        .set("rowsecurity", table.access().options().contains(AccessOption.ROW_SECURITY))
                         .set("hasindexes", table.isKeyed()));
     }
 
@@ -200,7 +216,12 @@ final class RelationRows {
     }
 
     private static @Nullable List<String> findViewOptions(RelationAccess access) {
-        return access.options().isEmpty() ? null : access.options().stream().sorted().map(option -> option.name().toLowerCase(Locale.ROOT) + "=true").toList();
+        return access.options().isEmpty()
+                ? null
+                : access.options().stream()
+                        .sorted()
+                        .map(option -> option.name().toLowerCase(Locale.ROOT) + "=true")
+                        .toList();
     }
 
     private static List<String> listOptions(TableDefinition table) {

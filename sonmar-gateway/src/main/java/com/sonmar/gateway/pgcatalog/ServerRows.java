@@ -1,7 +1,7 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.metadata.Catalog;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.metadata.Catalog;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -39,7 +39,11 @@ final class ServerRows {
                         .set("oid", schema.getValue())
                         .set("nspname", schema.getKey())
                         .set("nspowner", ObjectIds.forUser(snapshot.getSchemaOwnerId(schema.getKey())))
-                        .set("nspacl", catalog.findSchema(schema.getKey()).map(found -> AccessRows.findSchemaAcl(catalog, found)).orElse(null)));
+                        .set(
+                                "nspacl",
+                                catalog.findSchema(schema.getKey())
+                                        .map(found -> AccessRows.findSchemaAcl(catalog, found))
+                                        .orElse(null)));
     }
 
     static Stream<CatalogRow> listTablespaces() {

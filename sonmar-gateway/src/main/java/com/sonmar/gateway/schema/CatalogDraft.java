@@ -1,10 +1,10 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.common.security.AccessOption;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.Comments;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.AccessOption;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
@@ -97,7 +97,8 @@ final class CatalogDraft {
             applyEdit(CatalogEdit.forRemoval(Comments.toObjectId(relationId)));
         }
         RelationAccess access = catalog.getAccess(relationId);
-        if (!access.equals(Catalog.EMPTY.getAccess(relationId)) && !access.options().contains(AccessOption.ROW_SECURITY)) {
+        if (!access.equals(Catalog.EMPTY.getAccess(relationId))
+                && !access.options().contains(AccessOption.ROW_SECURITY)) {
             applyEdit(CatalogEdit.forRemoval(access.id()));
         }
         if (catalog.findTable(relationId).isPresent()

@@ -1,25 +1,28 @@
 package com.sonmar.gateway.schema;
 
-import org.jspecify.annotations.Nullable;
-import com.sonmar.sql.statement.ReadAccess;
-import com.sonmar.gateway.security.Reader;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.gateway.security.Reader;
 import com.sonmar.gateway.system.SystemTable;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.TableLookup;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The relations that a statement can name at one catalog version.
  *
  * @param reader null for a plan that only defines or describes an object, and is never run
  */
-public record CatalogLookup(Catalog catalog, SystemTables systemTables, @Nullable Reader reader) implements TableLookup {
+public record CatalogLookup(
+        Catalog catalog,
+        SystemTables systemTables,
+        @Nullable Reader reader) implements TableLookup {
     public CatalogLookup(Catalog catalog, SystemTables systemTables) {
         this(catalog, systemTables, null);
     }

@@ -63,7 +63,9 @@ public final class PendingSchemaChanges {
     private @Nullable Preview preview;
 
     /** @param changedTables the committed tables that the change edited when it first ran */
-    private record Step(SchemaChange change, User user,
+    private record Step(
+            SchemaChange change,
+            User user,
             List<TableRead> changedTables,
             @Nullable TruncateBoundary boundary) {}
 
@@ -71,8 +73,12 @@ public final class PendingSchemaChanges {
     private record Preview(Catalog base, Catalog catalog) {}
 
     public PendingSchemaChanges(
-            CatalogStore store, CutResolver cuts, SystemTables systemTables, TableChangeDetector detector, Supplier<User> currentUser) {
- this.currentUser = currentUser;
+            CatalogStore store,
+            CutResolver cuts,
+            SystemTables systemTables,
+            TableChangeDetector detector,
+            Supplier<User> currentUser) {
+        this.currentUser = currentUser;
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
@@ -114,7 +120,7 @@ public final class PendingSchemaChanges {
         Catalog previous = getCatalog(cut);
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
         User user = currentUser.get();
- applyChange(change, user, draft, cut.getCut()::positions, notices);
+        applyChange(change, user, draft, cut.getCut()::positions, notices);
         List<Long> editedIds =
                 draft.getEdits().stream().map(CatalogEdit::id).distinct().toList();
         boolean isTruncate = change instanceof SchemaChange.RunCommand(SchemaCommand.Truncate _);
@@ -135,7 +141,8 @@ public final class PendingSchemaChanges {
                 .flatMap(id -> TableRead.findTable(cut, id).stream())
                 .toList();
         if (!editedIds.isEmpty()) {
-            steps.add(new Step(change, user, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
+            steps.add(new Step(
+                    change, user, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -350,7 +357,12 @@ public final class PendingSchemaChanges {
     }
 
     /** Applies {@code change} after checking it against the accounts of {@code draft}, which at the commit are the latest. */
-    private void applyChange(SchemaChange change, User user, CatalogDraft draft, Supplier<List<Long>> endPositions, Consumer<String> notices) {
+    private void applyChange(
+            SchemaChange change,
+            User user,
+            CatalogDraft draft,
+            Supplier<List<Long>> endPositions,
+            Consumer<String> notices) {
         Permissions permissions = new Permissions(user, draft.getCatalog());
         SchemaEditor editor = new SchemaEditor(draft, endPositions, notices);
         int editCount = draft.getEdits().size();
@@ -358,17 +370,23 @@ public final class PendingSchemaChanges {
             case SchemaChange.RunCommand run -> editor.applyCommand(run.command());
             case SchemaChange.CreateTable create -> editor.createTable(create.table(), create.ifNotExists());
             case SchemaChange.ChangeAccounts accounts -> {
-                new AccountEdits(permissions, store).createEdits(accounts.statement(), draft.getLookup(), accounts.timeZone()).forEach(draft::applyEdit);
+                new AccountEdits(permissions, store)
+                        .createEdits(accounts.statement(), draft.getLookup(), accounts.timeZone())
+                        .forEach(draft::applyEdit);
                 return;
             }
         }
-        List<CatalogEdit> edits = List.copyOf(draft.getEdits().subList(editCount, draft.getEdits().size()));
+        List<CatalogEdit> edits =
+                List.copyOf(draft.getEdits().subList(editCount, draft.getEdits().size()));
         new SchemaPrivileges(permissions).checkEdits(change, edits);
         Set<Long> editedIds = edits.stream().map(CatalogEdit::id).collect(Collectors.toSet());
         PolicyDependencies.checkPolicies(draft.getLookup(), editedIds);
         for (long id : editedIds) {
-            if (permissions.catalog().findRelationName(id).isEmpty() && draft.getCatalog().findRelationName(id).orElse(null) instanceof String name) {
-                new AccountEdits(new Permissions(user, draft.getCatalog()), store).createOwnerEdits(name).forEach(draft::applyEdit);
+            if (permissions.catalog().findRelationName(id).isEmpty()
+                    && draft.getCatalog().findRelationName(id).orElse(null) instanceof String name) {
+                new AccountEdits(new Permissions(user, draft.getCatalog()), store)
+                        .createOwnerEdits(name)
+                        .forEach(draft::applyEdit);
             }
         }
     }

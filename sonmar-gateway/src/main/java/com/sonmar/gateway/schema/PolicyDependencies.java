@@ -1,11 +1,12 @@
 package com.sonmar.gateway.schema;
-import com.sonmar.sql.Policies;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
-import com.sonmar.common.security.RowPolicy;
-import java.util.Set;
+
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.RowPolicy;
+import com.sonmar.sql.Policies;
+import java.util.Set;
 
 /** Keeps the relations and columns that row policies read. */
 final class PolicyDependencies {
@@ -15,7 +16,8 @@ final class PolicyDependencies {
     static void checkPolicies(CatalogLookup lookup, Set<Long> editedIds) {
         for (RelationAccess access : lookup.catalog().listStoredAccesses()) {
             for (RowPolicy policy : access.policies()) {
-                if (policy.condition().sources().values().stream().anyMatch(source -> editedIds.contains(source.relationId()))) {
+                if (policy.condition().sources().values().stream()
+                        .anyMatch(source -> editedIds.contains(source.relationId()))) {
                     lookup.findTableById(access.relationId()).ifPresent(table -> checkPolicy(table, policy, lookup));
                 }
             }
@@ -27,7 +29,8 @@ final class PolicyDependencies {
             Policies.checkCondition(table, policy.condition(), lookup);
         } catch (SonmarException e) {
             throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
-                    "policy %s on table %s depends on this object; drop the policy first: %s", policy.name(), table.name(), e.getMessage());
+                    "policy %s on table %s depends on this object; drop the policy first: %s",
+                    policy.name(), table.name(), e.getMessage());
         }
     }
 }

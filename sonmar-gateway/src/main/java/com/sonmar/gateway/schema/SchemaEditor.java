@@ -1,6 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.metadata.Catalog;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Comments;
@@ -11,6 +10,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.Views;
@@ -46,7 +46,9 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             case SchemaCommand.CreateViewWithOptions create -> {
                 createView(create.view());
                 Catalog catalog = draft.getCatalog();
-                draft.applyEdit(CatalogEdit.forObject(catalog.getAccess(catalog.getRelationId(create.view().name())).withOptions(create.options())));
+                draft.applyEdit(CatalogEdit.forObject(
+                        catalog.getAccess(catalog.getRelationId(create.view().name()))
+                                .withOptions(create.options())));
             }
             case SchemaCommand.CreateMaterializedView create -> createMaterializedView(create);
             case SchemaCommand.RefreshMaterializedView refresh ->

@@ -1,12 +1,13 @@
 package com.sonmar.gateway.schema;
+
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.DeclaredSummary;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.common.schema.DeclaredSummary;
-import java.util.List;
-import com.sonmar.gateway.security.Permissions;
-import com.sonmar.common.security.Privilege;
 import com.sonmar.sql.statement.SchemaCommand;
-import com.sonmar.common.schema.CatalogObject.View;
+import java.util.List;
 
 /** Checks the edits of a {@link SchemaCommand} or of CREATE TABLE. {@code permissions} has the catalog that precedes them. */
 record SchemaPrivileges(Permissions permissions) {
@@ -16,12 +17,15 @@ record SchemaPrivileges(Permissions permissions) {
         }
         Catalog catalog = permissions.catalog();
         for (CatalogEdit edit : edits) {
-            String newName = edit.entry() != null ? edit.entry().definition().name() : edit.object() instanceof View view ? view.name() : null;
+            String newName = edit.entry() != null
+                    ? edit.entry().definition().name()
+                    : edit.object() instanceof View view ? view.name() : null;
             String oldName = catalog.findRelationName(edit.id()).orElse(null);
             if (oldName != null && (newName != null || !isCascadeOfOwner(change, edit.id(), oldName))) {
                 permissions.checkRelationPrivilege(edit.id(), oldName, Privilege.ADMIN);
             }
-            if (newName != null && (oldName == null || !catalog.getSchemaOf(oldName).equals(catalog.getSchemaOf(newName)))) {
+            if (newName != null
+                    && (oldName == null || !catalog.getSchemaOf(oldName).equals(catalog.getSchemaOf(newName)))) {
                 permissions.checkSchemaPrivilege(catalog.getSchemaOf(newName), Privilege.CREATE);
             }
             if (edit.object() instanceof View view) {
@@ -56,6 +60,8 @@ record SchemaPrivileges(Permissions permissions) {
         Catalog catalog = permissions.catalog();
         return catalog.findView(relationId).isPresent()
                 && !targetNames.contains(name)
-                && targetNames.stream().filter(catalog::hasRelation).allMatch(target -> permissions.ownsRelation(catalog.getRelationId(target)));
+                && targetNames.stream()
+                        .filter(catalog::hasRelation)
+                        .allMatch(target -> permissions.ownsRelation(catalog.getRelationId(target)));
     }
 }

@@ -1,12 +1,13 @@
 package com.sonmar.gateway.security;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import java.util.ArrayList;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.sonmar.common.error.SqlState;
 import java.util.stream.Stream;
 
 /** The edits of accounts, owners and policies that one statement has made so far. */
@@ -35,7 +36,8 @@ final class AccessDraft {
 
     /** Like a table, an account takes the version that creates it as its ID. */
     AccountDraft createAccount(String name) {
-        AccountDraft account = new AccountDraft(new Account(base.getVersion() + 1 + accountsByName.size(), name, null, false, Map.of()));
+        AccountDraft account = new AccountDraft(
+                new Account(base.getVersion() + 1 + accountsByName.size(), name, null, false, Map.of()));
         accountsByName.put(name, account);
         return account;
     }
@@ -44,7 +46,9 @@ final class AccessDraft {
     AccountDraft editRole(String roleName) {
         String name = getPermissions().resolveRoleName(roleName);
         checkNotReserved(name);
-        return accountsByName.get(name) instanceof AccountDraft account ? account : editAccount(new Roles(base).getRole(name));
+        return accountsByName.get(name) instanceof AccountDraft account
+                ? account
+                : editAccount(new Roles(base).getRole(name));
     }
 
     /** Like {@link #editRole}, but also accepts {@code public}. */
@@ -72,7 +76,10 @@ final class AccessDraft {
     }
 
     List<CatalogEdit> listEdits() {
-        return Stream.concat(accountsByName.values().stream().map(account -> CatalogEdit.forObject(account.toAccount())), edits.stream()).toList();
+        return Stream.concat(
+                        accountsByName.values().stream().map(account -> CatalogEdit.forObject(account.toAccount())),
+                        edits.stream())
+                .toList();
     }
 
     static void checkNotReserved(String name) {

@@ -1,16 +1,17 @@
 package com.sonmar.gateway.security;
+
+import com.google.common.collect.Sets;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.security.DefaultGrant;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.common.security.RoleFlag;
+import com.sonmar.common.security.RoleProfile;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.security.Privilege;
-import com.sonmar.common.security.RoleFlag;
-import com.sonmar.common.security.RoleProfile;
 import java.util.Set;
-import com.google.common.collect.Sets;
+import org.jspecify.annotations.Nullable;
 
 /** An account that a statement is changing. */
 final class AccountDraft {
@@ -22,7 +23,10 @@ final class AccountDraft {
     final Set<RoleFlag> flags;
     final Map<Long, Boolean> memberships;
     final Map<String, String> settings;
-    @Nullable String verifier;
+
+    @Nullable
+    String verifier;
+
     boolean superuser;
     int connectionLimit;
 
@@ -48,6 +52,14 @@ final class AccountDraft {
     }
 
     Account toAccount() {
-        return new Account(id, name, verifier, superuser, grants, columnGrants, defaultGrants, new RoleProfile(flags, connectionLimit, memberships, settings));
+        return new Account(
+                id,
+                name,
+                verifier,
+                superuser,
+                grants,
+                columnGrants,
+                defaultGrants,
+                new RoleProfile(flags, connectionLimit, memberships, settings));
     }
 }

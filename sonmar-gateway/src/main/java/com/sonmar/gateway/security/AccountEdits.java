@@ -1,11 +1,12 @@
 package com.sonmar.gateway.security;
-import com.sonmar.sql.statement.AccountStatement;
+
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
-import java.util.List;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.TableLookup;
+import java.util.List;
 
 /** Checks changes of access against the catalog of {@code permissions}, and turns them into edits of that catalog. */
 public record AccountEdits(Permissions permissions, CatalogStore catalogStore) {
@@ -16,7 +17,8 @@ public record AccountEdits(Permissions permissions, CatalogStore catalogStore) {
             case AccountStatement.RoleStatement change -> new RoleEditor(draft).applyStatement(change);
             case AccountStatement.ChangeGrants change -> new GrantEditor(draft, catalogStore).applyStatement(change);
             case AccountStatement.ReassignOwned reassign -> new OwnerEditor(draft).reassignOwned(reassign);
-            case AccountStatement.ChangeRelation change -> new PolicyEditor(draft, tables, timeZone).applyStatement(change);
+            case AccountStatement.ChangeRelation change ->
+                new PolicyEditor(draft, tables, timeZone).applyStatement(change);
         }
         List<CatalogEdit> edits = draft.listEdits();
         return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;

@@ -17,7 +17,6 @@ import java.util.Set;
 
 /** The system tables of users and grants. Like PostgreSQL's, every user can read them, and they hold no verifier. */
 public final class AccountTables {
-    
 
     private record GrantRow(String userName, String tableName, Privilege privilege, boolean isTableDropped) {}
 
@@ -34,20 +33,25 @@ public final class AccountTables {
                 .addColumn("table_dropped", DataType.BOOLEAN, GrantRow::isTableDropped));
     }
 
-    
-
     private static List<GrantRow> listGrants(Catalog catalog, CatalogStore catalogStore) {
         List<Map.Entry<Long, String>> relations = Streams.concat(
-                        catalog.getTables().stream().map(TableEntry::definition).map(table -> Map.entry(table.id(), table.name())),
+                        catalog.getTables().stream()
+                                .map(TableEntry::definition)
+                                .map(table -> Map.entry(table.id(), table.name())),
                         catalog.getViews().stream().map(view -> Map.entry(view.id(), view.name())),
-                        DroppedTables.listGrantedTables(catalog, catalogStore).stream().map(table -> Map.entry(table.id(), table.name())))
+                        DroppedTables.listGrantedTables(catalog, catalogStore).stream()
+                                .map(table -> Map.entry(table.id(), table.name())))
                 .toList();
         Set<GrantRow> rows = new LinkedHashSet<>();
         for (Account account : catalog.getAccounts()) {
             for (Map.Entry<Long, String> relation : relations) {
                 Arrays.stream(Privilege.values())
                         .filter(privilege -> account.hasPrivilege(relation.getKey(), privilege))
-                        .forEach(privilege -> rows.add(new GrantRow(account.name(), relation.getValue(), privilege, catalog.findRelationName(relation.getKey()).isEmpty())));
+                        .forEach(privilege -> rows.add(new GrantRow(
+                                account.name(),
+                                relation.getValue(),
+                                privilege,
+                                catalog.findRelationName(relation.getKey()).isEmpty())));
             }
         }
         return List.copyOf(rows);

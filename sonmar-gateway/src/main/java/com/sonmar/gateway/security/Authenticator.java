@@ -1,15 +1,16 @@
 package com.sonmar.gateway.security;
 
-import com.sonmar.common.security.RoleFlag;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.security.RoleFlag;
 import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.CutResolver;
+import com.sonmar.gateway.GatewaySettings;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.pgwire.ScramVerifier;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds users and checks their passwords. On a loopback cluster without TLS, a user who has no password needs none. */
@@ -26,6 +28,8 @@ public final class Authenticator {
     private final CatalogStore catalogStore;
     private final CutResolver cutResolver;
     private final boolean isSecured;
+    private final @Nullable LdapServer ldapServer;
+    private final String ldapRoleName;
     /** Null if the built-in user has no password. */
     private final @Nullable String adminVerifier;
     /** Digests of the verifier and password pairs that matched, which spare each HTTP request 4,096 rounds of hashing. */
@@ -36,6 +40,8 @@ public final class Authenticator {
         this.catalogStore = catalogStore;
         this.cutResolver = cutResolver;
         isSecured = SecuritySettings.isSecured(settings);
+        ldapServer = settings.get(GatewaySettings.LDAP_URL).isEmpty() ? null : new LdapServer(settings);
+        ldapRoleName = settings.get(GatewaySettings.LDAP_ROLE);
         adminVerifier = isSecured
                         || !settings.get(SecuritySettings.ADMIN_PASSWORD_FILE).isEmpty()
                 ? ScramVerifier.hashPassword(readAdminPassword(settings)).toText()
@@ -52,6 +58,19 @@ public final class Authenticator {
         return requiresPassword(verifier) ? Optional.of(toVerifier(name, verifier)) : Optional.empty();
     }
 
+    /** Returns the check of the password of a user who signs in through LDAP. */
+    public Optional<Consumer<String>> findPasswordCheck(String name) {
+        return Optional.ofNullable(ldapServer)
+                .filter(_ -> usesLdap(findLatestAccount(name)))
+                .map(server -> password -> server.checkPassword(name, password));
+    }
+
+    private boolean usesLdap(Optional<Account> account) {
+        Roles roles = new Roles(catalogStore.getCached());
+        return account.flatMap(user -> roles.findRole(ldapRoleName).filter(role -> roles.isMember(user, role.id())))
+                .isPresent();
+    }
+
     /** Returns a user whose password is already checked or not required, or throws SQLSTATE 28000. */
     public User getUser(String name) {
         return toUser(name, findLatestAccount(name));
@@ -59,7 +78,8 @@ public final class Authenticator {
 
     private static User toUser(String name, Optional<Account> account) {
         if (account.filter(found -> found.hasFlag(RoleFlag.NOLOGIN)).isPresent()) {
-            throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException("role \"%s\" is not permitted to log in", name);
+            throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
+                    "role \"%s\" is not permitted to log in", name);
         }
         return account.map(found -> new User(found.id(), found.name()))
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
@@ -70,7 +90,9 @@ public final class Authenticator {
     public User authenticateUser(String name, String password) {
         Optional<Account> account = findLatestAccount(name);
         Optional<String> verifier = account.map(Account::verifier);
-        if (requiresPassword(verifier) && !matchesPassword(name, verifier, password)) {
+        if (ldapServer != null && usesLdap(account)) {
+            ldapServer.checkCachedPassword(name, password);
+        } else if (requiresPassword(verifier) && !matchesPassword(name, verifier, password)) {
             throw ScramVerifier.toAuthenticationError(name);
         }
         return toUser(name, account);

@@ -18,8 +18,10 @@ final class DroppedTables {
     /** Returns the definitions that readable cuts have of the tables that have a grant in {@code catalog} but no entry. */
     static List<TableDefinition> listGrantedTables(Catalog catalog, CatalogStore store) {
         Set<Long> tableIds = catalog.getAccounts().stream()
-                .flatMap(account -> Stream.concat(account.grants().keySet().stream(), account.columnGrants().keySet().stream()))
-                .filter(id -> catalog.findRelationName(id).isEmpty() && catalog.getSchemas().stream().noneMatch(schema -> schema.id() == id))
+                .flatMap(account ->
+                        Stream.concat(account.grants().keySet().stream(), account.columnGrants().keySet().stream()))
+                .filter(id -> catalog.findRelationName(id).isEmpty()
+                        && catalog.getSchemas().stream().noneMatch(schema -> schema.id() == id))
                 .collect(Collectors.toSet());
         if (tableIds.isEmpty()) {
             return List.of();

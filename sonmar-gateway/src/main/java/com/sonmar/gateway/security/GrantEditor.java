@@ -1,23 +1,24 @@
 package com.sonmar.gateway.security;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.DefaultGrant;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
-import java.util.stream.Collectors;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.security.DefaultGrant;
+import com.sonmar.sql.binder.TableAlterations;
+import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.AccountStatement.ChangeGrants;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
-import com.sonmar.common.security.Privilege;
-import com.sonmar.common.schema.CatalogObject.Schema;
 import java.util.Set;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.gateway.schema.StagingNames;
-import com.sonmar.sql.binder.TableAlterations;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.schema.CatalogObject.View;
-import com.sonmar.sql.statement.AccountStatement.ChangeGrants;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Checks and applies GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. */
 record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
@@ -29,12 +30,18 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
         switch (change.target()) {
             case AccountStatement.Relations(List<String> names) -> changeRelationGrants(change, names, names::contains);
             case AccountStatement.AllRelations(List<String> schemaNames) -> {
-                List<Schema> schemas = schemaNames.stream().map(catalog::getSchema).toList();
-                changeRelationGrants(change,
-                        schemas.stream().flatMap(schema -> catalog.listRelationNames(schema).stream()).filter(name -> !StagingNames.isStagingName(name)).toList(),
+                List<Schema> schemas =
+                        schemaNames.stream().map(catalog::getSchema).toList();
+                changeRelationGrants(
+                        change,
+                        schemas.stream()
+                                .flatMap(schema -> catalog.listRelationNames(schema).stream())
+                                .filter(name -> !StagingNames.isStagingName(name))
+                                .toList(),
                         name -> schemas.contains(catalog.getSchemaOf(name)));
             }
-            case AccountStatement.Schemas(List<String> names) -> names.forEach(name -> changeSchemaGrants(change, catalog.getSchema(name)));
+            case AccountStatement.Schemas(List<String> names) ->
+                names.forEach(name -> changeSchemaGrants(change, catalog.getSchema(name)));
             case AccountStatement.FutureRelations future -> changeDefaultGrants(change, future);
         }
     }
@@ -45,7 +52,8 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
         Catalog catalog = draft.getCatalog();
         for (Account account : catalog.getAccounts()) {
             Set<Privilege> privileges = account.defaultGrants().stream()
-                    .filter(grant -> grant.creatorId() == creatorId && (grant.schemaId() == null || grant.schemaId() == schema.id()))
+                    .filter(grant -> grant.creatorId() == creatorId
+                            && (grant.schemaId() == null || grant.schemaId() == schema.id()))
                     .map(DefaultGrant::privilege)
                     .collect(Collectors.toSet());
             if (!privileges.isEmpty()) {
@@ -73,14 +81,24 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
         Catalog catalog = draft.getCatalog();
         List<TableDefinition> droppedTables = change.isGrant()
                 ? List.of()
-                : DroppedTables.listGrantedTables(catalog, catalogStore).stream().filter(table -> isInScope.test(table.name())).toList();
+                : DroppedTables.listGrantedTables(catalog, catalogStore).stream()
+                        .filter(table -> isInScope.test(table.name()))
+                        .toList();
         for (String name : names) {
-            if (catalog.hasRelation(name) || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {
+            if (catalog.hasRelation(name)
+                    || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {
                 long id = catalog.getRelationId(name);
                 draft.getPermissions().checkRelationPrivilege(id, name, Privilege.ADMIN);
-                List<Column> columns = catalog.findView(id).map(View::columns).orElseGet(() -> catalog.getTable(id).definition().columns());
-                changeGrants(change, id, change.columnNames().stream()
-                        .map(column -> columns.get(TableAlterations.getColumnIndex(name, columns, column)).id()).collect(Collectors.toSet()));
+                List<Column> columns = catalog.findView(id)
+                        .map(View::columns)
+                        .orElseGet(() -> catalog.getTable(id).definition().columns());
+                changeGrants(
+                        change,
+                        id,
+                        change.columnNames().stream()
+                                .map(column -> columns.get(TableAlterations.getColumnIndex(name, columns, column))
+                                        .id())
+                                .collect(Collectors.toSet()));
             }
         }
         for (TableDefinition table : droppedTables) {
@@ -88,15 +106,24 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
             if (catalog.findTable(table.name()).isEmpty()) {
                 draft.getPermissions().checkPrivilege(table, Privilege.ADMIN);
             }
-            changeGrants(change, table.id(), table.columns().stream()
-                    .filter(column -> change.columnNames().contains(column.name())).map(Column::id).collect(Collectors.toSet()));
+            changeGrants(
+                    change,
+                    table.id(),
+                    table.columns().stream()
+                            .filter(column -> change.columnNames().contains(column.name()))
+                            .map(Column::id)
+                            .collect(Collectors.toSet()));
         }
     }
 
     private void changeSchemaGrants(ChangeGrants change, Schema schema) {
         draft.getPermissions().checkOwner(schema.ownerId(), "schema " + schema.name());
-        if (!change.isGrant() && schema.equals(Schema.PUBLIC) && change.privileges().contains(Privilege.USAGE) && change.roleNames().contains(Account.PUBLIC_NAME)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException("revoking USAGE on schema public from every role is not supported");
+        if (!change.isGrant()
+                && schema.equals(Schema.PUBLIC)
+                && change.privileges().contains(Privilege.USAGE)
+                && change.roleNames().contains(Account.PUBLIC_NAME)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "revoking USAGE on schema public from every role is not supported");
         }
         changeGrants(change, schema.id(), Set.of());
     }
@@ -121,7 +148,9 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                 if (future.schemaNames().isEmpty()) {
                     grants.add(new DefaultGrant(creator.id(), null, privilege));
                 }
-                future.schemaNames().forEach(name -> grants.add(new DefaultGrant(creator.id(), draft.getCatalog().getSchema(name).id(), privilege)));
+                future.schemaNames()
+                        .forEach(name -> grants.add(new DefaultGrant(
+                                creator.id(), draft.getCatalog().getSchema(name).id(), privilege)));
             }
         }
         for (String roleName : change.roleNames()) {

@@ -1,12 +1,13 @@
 package com.sonmar.gateway.security;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.sql.statement.AccountStatement;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.common.security.Privilege;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.Schema;
-import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.sql.statement.AccountStatement;
 
 /** Checks and applies the changes of owners. */
 record OwnerEditor(AccessDraft draft) {
@@ -16,7 +17,8 @@ record OwnerEditor(AccessDraft draft) {
         Account owner = permissions.resolveRole(ownerName);
         if (!permissions.isSuperuser()) {
             permissions.checkMember(owner);
-            Permissions.forRole(owner, draft.getCatalog()).checkSchemaPrivilege(draft.getCatalog().getSchemaOf(name), Privilege.CREATE);
+            Permissions.forRole(owner, draft.getCatalog())
+                    .checkSchemaPrivilege(draft.getCatalog().getSchemaOf(name), Privilege.CREATE);
         }
         draft.addEdit(CatalogEdit.forObject(access.withOwner(owner.id())));
     }
@@ -29,7 +31,8 @@ record OwnerEditor(AccessDraft draft) {
             Account oldOwner = permissions.resolveRole(name);
             permissions.checkOwner(oldOwner.id(), "the objects of role " + oldOwner.name());
             if (oldOwner.id() == Account.ADMIN_ID) {
-                throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException("cannot reassign the objects of the built-in role %s", oldOwner.name());
+                throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
+                        "cannot reassign the objects of the built-in role %s", oldOwner.name());
             }
             reassignObjects(oldOwner, newOwner);
         }
@@ -37,10 +40,13 @@ record OwnerEditor(AccessDraft draft) {
 
     void reassignObjects(Account oldOwner, Account newOwner) {
         Catalog catalog = draft.getCatalog();
-        catalog.listStoredAccesses().stream().filter(access -> access.ownerId() == oldOwner.id())
+        catalog.listStoredAccesses().stream()
+                .filter(access -> access.ownerId() == oldOwner.id())
                 .forEach(access -> draft.addEdit(CatalogEdit.forObject(access.withOwner(newOwner.id()))));
-        catalog.getSchemas().stream().filter(schema -> schema.ownerId() == oldOwner.id())
-                .forEach(schema -> draft.addEdit(CatalogEdit.forObject(new Schema(schema.id(), schema.name(), newOwner.id()))));
+        catalog.getSchemas().stream()
+                .filter(schema -> schema.ownerId() == oldOwner.id())
+                .forEach(schema ->
+                        draft.addEdit(CatalogEdit.forObject(new Schema(schema.id(), schema.name(), newOwner.id()))));
     }
 
     /** Throws SQLSTATE 2BP01 if a policy names {@code role}, or if it owns an object and is no superuser. */
@@ -49,15 +55,22 @@ record OwnerEditor(AccessDraft draft) {
         for (RelationAccess access : catalog.listStoredAccesses()) {
             catalog.findRelationName(access.relationId()).ifPresent(name -> {
                 checkIndependent(!role.superuser() && access.ownerId() == role.id(), role, "relation " + name);
-                access.policies().forEach(policy -> checkIndependent(policy.roleIds().contains(role.id()), role, "policy " + policy.name() + " on table " + name));
+                access.policies()
+                        .forEach(policy -> checkIndependent(
+                                policy.roleIds().contains(role.id()),
+                                role,
+                                "policy " + policy.name() + " on table " + name));
             });
         }
-        catalog.getSchemas().forEach(schema -> checkIndependent(!role.superuser() && schema.ownerId() == role.id(), role, "schema " + schema.name()));
+        catalog.getSchemas()
+                .forEach(schema -> checkIndependent(
+                        !role.superuser() && schema.ownerId() == role.id(), role, "schema " + schema.name()));
     }
 
     private static void checkIndependent(boolean isDependent, Account role, String objectLabel) {
         if (isDependent) {
-            throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException("role \"%s\" cannot be dropped because %s depends on it", role.name(), objectLabel);
+            throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
+                    "role \"%s\" cannot be dropped because %s depends on it", role.name(), objectLabel);
         }
     }
 }

@@ -1,22 +1,23 @@
 package com.sonmar.gateway.security;
-import com.sonmar.common.security.AccessOption;
-import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.sql.statement.AccountStatement;
-import com.sonmar.metadata.Catalog;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.security.Privilege;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
-import com.sonmar.common.security.RoleFlag;
-import com.sonmar.common.security.RowPolicy;
-import com.sonmar.common.schema.CatalogObject.Schema;
-import java.util.Set;
+
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import java.util.stream.Stream;
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.common.security.RoleFlag;
+import com.sonmar.common.security.RowPolicy;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.sql.statement.AccountStatement;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user may do. {@code catalog} is the latest that the gateway knows after the statement's cut round, and never that
@@ -33,13 +34,18 @@ public record Permissions(User user, Catalog catalog) {
 
     /** Returns the current role. It throws SQLSTATE 28000 if the user has been dropped, and 42501 if it may no longer act as that role. */
     public Account getCurrentRole() {
-        Account account = getRoles().findRole(user.name()).filter(found -> found.id() == user.id())
-                .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException("role \"%s\" has been dropped", user.name()));
+        Account account = getRoles()
+                .findRole(user.name())
+                .filter(found -> found.id() == user.id())
+                .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
+                        "role \"%s\" has been dropped", user.name()));
         return !(user.roleName() instanceof String roleName)
                 ? account
-                : getRoles().findRole(roleName)
+                : getRoles()
+                        .findRole(roleName)
                         .filter(role -> account.superuser() || getRoles().isMember(account, role.id()))
-                        .orElseThrow(() -> SqlState.INSUFFICIENT_PRIVILEGE.toException("permission denied to set role \"%s\"", roleName));
+                        .orElseThrow(() -> SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                                "permission denied to set role \"%s\"", roleName));
     }
 
     public boolean isSuperuser() {
@@ -66,14 +72,18 @@ public record Permissions(User user, Catalog catalog) {
     }
 
     public boolean hasSchemaPrivilege(Schema schema, Privilege privilege) {
-        return (schema.id() == Schema.PUBLIC.id() && privilege == Privilege.USAGE) || hasRightsOf(schema.ownerId()) || hasGrant(schema.id(), privilege);
+        return (schema.id() == Schema.PUBLIC.id() && privilege == Privilege.USAGE)
+                || hasRightsOf(schema.ownerId())
+                || hasGrant(schema.id(), privilege);
     }
 
     /** Returns the IDs of the columns of a table or view that the role may read, or null if it may read all. */
     public @Nullable Set<Integer> findReadableColumns(long relationId) {
         return hasPrivilege(relationId, Privilege.READ)
                 ? null
-                : streamGrantees().flatMap(account -> account.columnGrants().getOrDefault(relationId, Set.of()).stream()).collect(Collectors.toSet());
+                : streamGrantees()
+                        .flatMap(account -> account.columnGrants().getOrDefault(relationId, Set.of()).stream())
+                        .collect(Collectors.toSet());
     }
 
     /** Returns the policies of a table that apply to the role, or null if it is exempt from row security. */
@@ -87,7 +97,8 @@ public record Permissions(User user, Catalog catalog) {
         }
         Set<Long> roleIds = getRoles().collectInheritedRoles(getCurrentRole()).keySet();
         return access.policies().stream()
-                .filter(policy -> policy.roleIds().contains(RowPolicy.PUBLIC_ID) || !Collections.disjoint(policy.roleIds(), roleIds))
+                .filter(policy -> policy.roleIds().contains(RowPolicy.PUBLIC_ID)
+                        || !Collections.disjoint(policy.roleIds(), roleIds))
                 .toList();
     }
 
@@ -103,16 +114,18 @@ public record Permissions(User user, Catalog catalog) {
         }
         checkRelationPrivilege(table.id(), table.name(), privilege);
         if (privilege != Privilege.ADMIN && findPolicies(table.id()) != null) {
-            throw (privilege == Privilege.READ ? SqlState.INSUFFICIENT_PRIVILEGE : SqlState.FEATURE_NOT_SUPPORTED).toException(
-                    "row security of table \"%s\" applies to user \"%s\", which can therefore only query it; other uses need its owner or BYPASSRLS",
-                    table.name(), user.getCurrentName());
+            throw (privilege == Privilege.READ ? SqlState.INSUFFICIENT_PRIVILEGE : SqlState.FEATURE_NOT_SUPPORTED)
+                    .toException(
+                            "row security of table \"%s\" applies to user \"%s\", which can therefore only query it; other uses need its owner or BYPASSRLS",
+                            table.name(), user.getCurrentName());
         }
     }
 
     public void checkRelationPrivilege(long relationId, String name, Privilege privilege) {
         checkSchemaPrivilege(catalog.getSchemaOf(name), Privilege.USAGE);
         if (!hasPrivilege(relationId, privilege)) {
-            throw createPrivilegeError((catalog.findView(relationId).isPresent() ? "view " : "table ") + name, privilege);
+            throw createPrivilegeError(
+                    (catalog.findView(relationId).isPresent() ? "view " : "table ") + name, privilege);
         }
     }
 
@@ -138,7 +151,8 @@ public record Permissions(User user, Catalog catalog) {
     public void checkSuperuser() {
         if (!isSuperuser()) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
-                    "permission denied: the statement needs a superuser, and user \"%s\" is none", user.getCurrentName());
+                    "permission denied: the statement needs a superuser, and user \"%s\" is none",
+                    user.getCurrentName());
         }
     }
 
@@ -161,11 +175,14 @@ public record Permissions(User user, Catalog catalog) {
     }
 
     private Stream<Account> streamGrantees() {
-        return Stream.concat(getRoles().collectInheritedRoles(getCurrentRole()).values().stream(), catalog.findAccount(Account.PUBLIC_NAME).stream());
+        return Stream.concat(
+                getRoles().collectInheritedRoles(getCurrentRole()).values().stream(),
+                catalog.findAccount(Account.PUBLIC_NAME).stream());
     }
 
     private SonmarException createPrivilegeError(String objectLabel, Privilege privilege) {
         return SqlState.INSUFFICIENT_PRIVILEGE.toException(
-                "permission denied for %s: user \"%s\" lacks the %s privilege", objectLabel, user.getCurrentName(), privilege);
+                "permission denied for %s: user \"%s\" lacks the %s privilege",
+                objectLabel, user.getCurrentName(), privilege);
     }
 }

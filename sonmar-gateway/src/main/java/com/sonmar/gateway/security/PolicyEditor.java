@@ -1,20 +1,21 @@
 package com.sonmar.gateway.security;
-import com.sonmar.common.security.AccessOption;
+
+import com.google.common.collect.Maps;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
-import java.util.stream.Collectors;
+import com.sonmar.sql.Policies;
+import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.TableLookup;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import com.sonmar.sql.Policies;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
-import com.sonmar.common.security.RowPolicy;
 import java.util.Set;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.statement.TableLookup;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Checks and applies the changes that only a relation's owner may make: those of its policies, its options and its owner. */
 record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
@@ -33,22 +34,37 @@ record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
                 return;
             }
             case AccountStatement.SetOptions(Map<AccessOption, Boolean> options) -> {
-                checkKind(name, options.containsKey(AccessOption.ROW_SECURITY) || options.containsKey(AccessOption.FORCE_ROW_SECURITY));
+                checkKind(
+                        name,
+                        options.containsKey(AccessOption.ROW_SECURITY)
+                                || options.containsKey(AccessOption.FORCE_ROW_SECURITY));
                 access = access.withOptions(options);
             }
             case AccountStatement.CreatePolicy create -> {
                 checkKind(name, true);
                 if (policies.containsKey(create.name())) {
-                    throw SqlState.DUPLICATE_OBJECT.toException("policy \"%s\" for table \"%s\" already exists", create.name(), name);
+                    throw SqlState.DUPLICATE_OBJECT.toException(
+                            "policy \"%s\" for table \"%s\" already exists", create.name(), name);
                 }
-                policies.put(create.name(), new RowPolicy(
-                        create.name(), create.permissive(), create.selectOnly(), resolveRoles(create.roleNames()), defineCondition(name, create.sql())));
+                policies.put(
+                        create.name(),
+                        new RowPolicy(
+                                create.name(),
+                                create.permissive(),
+                                create.selectOnly(),
+                                resolveRoles(create.roleNames()),
+                                defineCondition(name, create.sql())));
             }
             case AccountStatement.AlterPolicy alter -> {
                 RowPolicy policy = removePolicy(policies, alter.name(), name);
-                policies.put(alter.name(), new RowPolicy(alter.name(), policy.permissive(), policy.selectOnly(),
-                        alter.roleNames() == null ? policy.roleIds() : resolveRoles(alter.roleNames()),
-                        alter.sql() == null ? policy.condition() : defineCondition(name, alter.sql())));
+                policies.put(
+                        alter.name(),
+                        new RowPolicy(
+                                alter.name(),
+                                policy.permissive(),
+                                policy.selectOnly(),
+                                alter.roleNames() == null ? policy.roleIds() : resolveRoles(alter.roleNames()),
+                                alter.sql() == null ? policy.condition() : defineCondition(name, alter.sql())));
             }
             case AccountStatement.DropPolicy drop -> {
                 if (!change.ifExists() || policies.containsKey(drop.name())) {
@@ -65,7 +81,9 @@ record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
 
     private Set<Long> resolveRoles(List<String> names) {
         return names.stream()
-                .map(name -> name.equals(Account.PUBLIC_NAME) ? RowPolicy.PUBLIC_ID : draft.getPermissions().resolveRole(name).id())
+                .map(name -> name.equals(Account.PUBLIC_NAME)
+                        ? RowPolicy.PUBLIC_ID
+                        : draft.getPermissions().resolveRole(name).id())
                 .collect(Collectors.toSet());
     }
 

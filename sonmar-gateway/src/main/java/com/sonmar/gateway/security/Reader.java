@@ -1,12 +1,13 @@
 package com.sonmar.gateway.security;
+
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.security.AccessOption;
-import com.sonmar.metadata.Catalog;
-import java.util.List;
 import com.sonmar.common.security.Privilege;
-import com.sonmar.sql.statement.ReadAccess;
-import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.security.RowPolicy;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.sql.statement.ReadAccess;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,7 +22,11 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
     public ReadAccess resolveAccess(long relationId, long readerId, Catalog definitions) {
         Permissions rights = readerId == ReadAccess.CURRENT_USER_ID
                 ? permissions
-                : permissions.getRoles().findRole(readerId).map(role -> Permissions.forRole(role, permissions.catalog())).orElse(null);
+                : permissions
+                        .getRoles()
+                        .findRole(readerId)
+                        .map(role -> Permissions.forRole(role, permissions.catalog()))
+                        .orElse(null);
         if (rights == null) {
             return DENIED;
         }
@@ -35,7 +40,12 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
             return DENIED;
         }
         List<RowPolicy> policies = rights.findPolicies(relationId);
-        return new ReadAccess(rights.findReadableColumns(relationId), policies, policies != null && rejectsPolicies, ReadAccess.CURRENT_USER_ID, false);
+        return new ReadAccess(
+                rights.findReadableColumns(relationId),
+                policies,
+                policies != null && rejectsPolicies,
+                ReadAccess.CURRENT_USER_ID,
+                false);
     }
 
     /**
@@ -46,18 +56,26 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
         Catalog latest = permissions.catalog();
         RelationAccess access = latest.getAccess(view.id());
         if (access.options().contains(AccessOption.SECURITY_INVOKER)
-                || latest.findView(view.id()).filter(current -> current.sql().equals(view.sql()) && current.sources().equals(view.sources())).isEmpty()) {
+                || latest.findView(view.id())
+                        .filter(current -> current.sql().equals(view.sql())
+                                && current.sources().equals(view.sources()))
+                        .isEmpty()) {
             return ReadAccess.UNRESTRICTED;
         }
-        Set<Integer> columnIds = canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
+        Set<Integer> columnIds =
+                canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
         if (columnIds != null && columnIds.isEmpty()) {
             return new ReadAccess(null, null, false, readerId, false);
         }
-        boolean isBarrier = access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
+        boolean isBarrier =
+                access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
         return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier);
     }
 
     private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {
-        return rights.hasSchemaPrivilege(rights.catalog().getSchemaOf(definitions.findRelationName(relationId).orElse("")), Privilege.USAGE);
+        return rights.hasSchemaPrivilege(
+                rights.catalog()
+                        .getSchemaOf(definitions.findRelationName(relationId).orElse("")),
+                Privilege.USAGE);
     }
 }

@@ -1,22 +1,23 @@
 package com.sonmar.gateway.security;
+
+import com.google.common.collect.Maps;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.common.security.RoleFlag;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.pgwire.ScramVerifier;
+import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.AccountStatement.ChangeMembership;
+import com.sonmar.sql.statement.AccountStatement.RoleOptions;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import com.sonmar.common.security.RoleFlag;
-import com.sonmar.pgwire.ScramVerifier;
 import java.util.Set;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.statement.AccountStatement.RoleOptions;
-import com.sonmar.sql.statement.AccountStatement.ChangeMembership;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and applies the statements that create, alter and drop roles, or change their members. */
 record RoleEditor(AccessDraft draft) {
@@ -26,7 +27,8 @@ record RoleEditor(AccessDraft draft) {
         switch (statement) {
             case AccountStatement.CreateRole create -> createRole(create);
             case AccountStatement.AlterRole(String name, RoleOptions options) -> {
-                boolean changesOnlyPassword = options.superuser() == null && options.flags().isEmpty() && options.connectionLimit() == null;
+                boolean changesOnlyPassword =
+                        options.superuser() == null && options.flags().isEmpty() && options.connectionLimit() == null;
                 applyOptions(editManagedRole(name, changesOnlyPassword), options);
             }
             case AccountStatement.SetRoleSetting set -> {
@@ -53,7 +55,8 @@ record RoleEditor(AccessDraft draft) {
             throw SqlState.DUPLICATE_OBJECT.toException("role \"%s\" already exists", name);
         }
         if (name.contains(":")) {
-            throw SqlState.INVALID_NAME.toException("role name \"%s\" has a colon, which HTTP authentication cannot carry", name);
+            throw SqlState.INVALID_NAME.toException(
+                    "role name \"%s\" has a colon, which HTTP authentication cannot carry", name);
         }
         applyOptions(draft.createAccount(name), create.options());
         create.memberships().forEach(this::changeMemberships);
@@ -61,7 +64,10 @@ record RoleEditor(AccessDraft draft) {
 
     private AccountDraft editManagedRole(String name, boolean allowsSelf) {
         Permissions permissions = draft.getPermissions();
-        if (!allowsSelf || !permissions.resolveRoleName(name).equals(permissions.getCurrentRole().name())) {
+        if (!allowsSelf
+                || !permissions
+                        .resolveRoleName(name)
+                        .equals(permissions.getCurrentRole().name())) {
             checkRoleManager(false);
             checkRoleManager(draft.editRole(name).superuser);
         }
@@ -70,8 +76,10 @@ record RoleEditor(AccessDraft draft) {
 
     private void applyOptions(AccountDraft role, RoleOptions options) {
         if (options.superuser() != null || options.flags().containsKey(RoleFlag.BYPASSRLS)) {
-            checkRoleManager(role.superuser || Boolean.TRUE.equals(options.superuser())
-                    || role.flags.contains(RoleFlag.BYPASSRLS) || options.flags().getOrDefault(RoleFlag.BYPASSRLS, false));
+            checkRoleManager(role.superuser
+                    || Boolean.TRUE.equals(options.superuser())
+                    || role.flags.contains(RoleFlag.BYPASSRLS)
+                    || options.flags().getOrDefault(RoleFlag.BYPASSRLS, false));
         }
         if (options.password() != null) {
             role.verifier = createVerifier(options.password());
@@ -88,8 +96,11 @@ record RoleEditor(AccessDraft draft) {
         drop.names().forEach(AccessDraft::checkNotReserved);
         Catalog catalog = draft.getCatalog();
         Roles roles = new Roles(catalog);
-        List<Account> droppedRoles = drop.names().stream().distinct()
-                .filter(name -> !drop.ifExists() || roles.findRole(name).isPresent()).map(roles::getRole).toList();
+        List<Account> droppedRoles = drop.names().stream()
+                .distinct()
+                .filter(name -> !drop.ifExists() || roles.findRole(name).isPresent())
+                .map(roles::getRole)
+                .toList();
         OwnerEditor owners = new OwnerEditor(draft);
         for (Account role : droppedRoles) {
             checkRoleManager(role.superuser());
@@ -120,11 +131,13 @@ record RoleEditor(AccessDraft draft) {
                 AccountDraft member = draft.editRole(memberName);
                 if (change.isGrant()) {
                     if (roles.isMember(role, member.id)) {
-                        throw SqlState.INVALID_GRANT_OPERATION.toException("role \"%s\" is a member of role \"%s\"", role.name(), member.name);
+                        throw SqlState.INVALID_GRANT_OPERATION.toException(
+                                "role \"%s\" is a member of role \"%s\"", role.name(), member.name);
                     }
                     member.memberships.merge(role.id(), change.adminOption(), Boolean::logicalOr);
                 } else {
-                    member.memberships.computeIfPresent(role.id(), (_, _) -> change.adminOption() ? Boolean.FALSE : null);
+                    member.memberships.computeIfPresent(
+                            role.id(), (_, _) -> change.adminOption() ? Boolean.FALSE : null);
                 }
             }
         }
@@ -144,11 +157,15 @@ record RoleEditor(AccessDraft draft) {
 
     private static @Nullable String createVerifier(String password) {
         if (MD5_HASH.matcher(password).matches()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException("MD5 password hashes are not supported; use SCRAM-SHA-256");
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "MD5 password hashes are not supported; use SCRAM-SHA-256");
         }
         if (password.isEmpty()) {
             return null;
         }
-        return (password.startsWith(ScramVerifier.PREFIX) ? ScramVerifier.parseText(password) : ScramVerifier.hashPassword(password)).toText();
+        return (password.startsWith(ScramVerifier.PREFIX)
+                        ? ScramVerifier.parseText(password)
+                        : ScramVerifier.hashPassword(password))
+                .toText();
     }
 }

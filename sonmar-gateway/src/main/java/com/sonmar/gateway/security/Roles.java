@@ -1,15 +1,16 @@
 package com.sonmar.gateway.security;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
-import java.util.ArrayDeque;
+import com.sonmar.common.security.RoleFlag;
 import com.sonmar.metadata.Catalog;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import com.sonmar.common.security.RoleFlag;
-import com.sonmar.common.error.SqlState;
 import java.util.stream.Stream;
 
 /** The roles of {@code catalog}, with the built-in user, and the memberships among them. */
@@ -18,7 +19,11 @@ public record Roles(Catalog catalog) {
 
     /** Returns the built-in user and every account that is a role. */
     public List<Account> listRoles() {
-        return Stream.concat(Stream.of(ADMIN), catalog.getAccounts().stream().filter(account -> !account.name().equals(Account.PUBLIC_NAME))).toList();
+        return Stream.concat(
+                        Stream.of(ADMIN),
+                        catalog.getAccounts().stream()
+                                .filter(account -> !account.name().equals(Account.PUBLIC_NAME)))
+                .toList();
     }
 
     public Optional<Account> findRole(long id) {
@@ -26,12 +31,15 @@ public record Roles(Catalog catalog) {
     }
 
     public Optional<Account> findRole(String name) {
-        return name.equals(ADMIN.name()) ? Optional.of(ADMIN) : catalog.findAccount(name).filter(_ -> !name.equals(Account.PUBLIC_NAME));
+        return name.equals(ADMIN.name())
+                ? Optional.of(ADMIN)
+                : catalog.findAccount(name).filter(_ -> !name.equals(Account.PUBLIC_NAME));
     }
 
     /** Returns the role, or throws SQLSTATE 42704. */
     public Account getRole(String name) {
-        return findRole(name).orElseThrow(() -> SqlState.UNDEFINED_OBJECT.toException("role \"%s\" does not exist", name));
+        return findRole(name)
+                .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.toException("role \"%s\" does not exist", name));
     }
 
     /** Returns the name of a role. At an old cut it may have been dropped. */

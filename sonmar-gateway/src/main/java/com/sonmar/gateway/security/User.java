@@ -1,4 +1,5 @@
 package com.sonmar.gateway.security;
+
 import com.sonmar.common.schema.CatalogObject.Account;
 import org.jspecify.annotations.Nullable;
 

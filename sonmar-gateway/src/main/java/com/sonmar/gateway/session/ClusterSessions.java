@@ -1,11 +1,11 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.common.error.SqlState;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Member;
@@ -39,7 +39,8 @@ public final class ClusterSessions {
     private static final RpcMethod<CancelKey, Boolean> CANCEL =
             new RpcMethod<>("gateway.cancel", CancelKey.class, Boolean.class);
 
-    private static final RpcMethod<Long, Integer> COUNT = new RpcMethod<>("gateway.count-connections", Long.class, Integer.class);
+    private static final RpcMethod<Long, Integer> COUNT =
+            new RpcMethod<>("gateway.count-connections", Long.class, Integer.class);
 
     private final Membership membership;
     private final Multiset<Long> connectedUserIds = ConcurrentHashMultiset.create();
@@ -79,7 +80,7 @@ public final class ClusterSessions {
         rpcServer.register(
                 SIGNAL, signal -> runAsync(() -> server.signalSession(signal.processId(), signal.terminates())));
         rpcServer.register(COUNT, userId -> CompletableFuture.completedFuture(connectedUserIds.count(userId)));
- rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
+        rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
         // A load balancer may send a CancelRequest, which is a new connection, to another gateway.
         server.setForeignCancelHandler(key -> callGateways(CANCEL, key)
                 .values()
@@ -106,7 +107,9 @@ public final class ClusterSessions {
     }
 
     private int countConnections(long userId) {
-        return callGateways(COUNT, userId).values().stream().mapToInt(reply -> Futures.getResult(reply.exceptionally(_ -> 0))).sum();
+        return callGateways(COUNT, userId).values().stream()
+                .mapToInt(reply -> Futures.getResult(reply.exceptionally(_ -> 0)))
+                .sum();
     }
 
     /** Returns the sessions of every gateway that replies; {@code unreachableHandler} receives the others. */

@@ -47,7 +47,9 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
 
     @Override
     public StatementResult execute(List<Value> parameters) {
-        return session.executeLogged(sql, this::executeCommand);
+        StatementResult result = session.executeLogged(sql, this::executeCommand);
+        session.getAudit().recordStatement(command, command, sql, List.of());
+        return result;
     }
 
     private StatementResult executeCommand() {
@@ -206,7 +208,7 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
             }
             session.getTransaction().getCursors().closeAll();
             session.getVariables().resetAll();
- session.getVariables().setValue(SessionVariable.ROLE, null);
+            session.getVariables().setValue(SessionVariable.ROLE, null);
             session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
             session.getClient().getPreparedStatements().removeAll();
         }

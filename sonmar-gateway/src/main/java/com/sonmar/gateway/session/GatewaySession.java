@@ -4,18 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.sonmar.gateway.pgcatalog.PostgresCatalog.DATABASE_NAME;
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.gateway.schema.PendingSchemaChanges;
-import com.sonmar.gateway.security.Roles;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.Roles;
 import com.sonmar.gateway.security.User;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
@@ -47,10 +47,11 @@ public final class GatewaySession implements Session {
     private final SessionVariables variables;
     private final SessionCuts cuts;
     private final Transaction transaction;
+    private final SessionAudit audit;
     private final LoadShedder.Ticket loadTicket;
     private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
     private Runnable connectionRelease = () -> {};
-private boolean isLastCommitDuplicate;
+    private boolean isLastCommitDuplicate;
     private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -61,10 +62,13 @@ private boolean isLastCommitDuplicate;
         this.client = client;
         loadTicket = services.loadShedder().new Ticket();
         Account account = services.getPermissions(user).getCurrentRole();
-        variables = new SessionVariables(services.clusterSettings(), account.profile().settings(), settings);
+        variables = new SessionVariables(
+                services.clusterSettings(), account.profile().settings(), settings);
         variables.setIdentity(user.name(), account.superuser());
         cuts = new SessionCuts(services.cutResolver());
-        transaction = new Transaction(services, this::getUser, variables, cuts);
+        audit = new SessionAudit(
+                services.auditLog(), this::getUser, () -> getClient().getLoggedProcessId());
+        transaction = new Transaction(services, this::getUser, variables, cuts, audit);
     }
 
     public static SessionFactory createFactory(SessionServices services) {
@@ -73,8 +77,10 @@ private boolean isLastCommitDuplicate;
                 throw SqlState.INVALID_CATALOG_NAME.toException(
                         "database \"%s\" does not exist; connect to database \"%s\"", database, DATABASE_NAME);
             }
-            GatewaySession session = new GatewaySession(services, services.authenticator().getUser(user), settings, client);
-            session.connectionRelease = services.sessions().admitConnection(services.getPermissions(session.user).getCurrentRole());
+            GatewaySession session =
+                    new GatewaySession(services, services.authenticator().getUser(user), settings, client);
+            session.connectionRelease = services.sessions()
+                    .admitConnection(services.getPermissions(session.user).getCurrentRole());
             return session;
         };
     }
@@ -93,6 +99,7 @@ private boolean isLastCommitDuplicate;
         }
         if (statements.size() > 1) {
             MessageRetryCheck.checkStatements(this, statements);
+            audit.registerMessage(sql, statements);
         }
         return IntStream.range(0, statements.size())
                 .mapToObj(index -> {
@@ -278,6 +285,7 @@ private boolean isLastCommitDuplicate;
         if (logEntry != null) {
             logEntry.recordFailure(error);
         }
+        audit.recordFailure(error, logEntry == null ? "" : logEntry.getSql());
     }
 
     /** Makes {@code sql} the statement that {@link #logFailure} logs. */
@@ -302,8 +310,8 @@ private boolean isLastCommitDuplicate;
 
     @Override
     public void close() {
- connectionRelease.run();
- connectionRelease = () -> {};
+        connectionRelease.run();
+        connectionRelease = () -> {};
         statementMemory.releaseMemory();
         loadTicket.endQuery();
         transaction.rollBack();
@@ -348,6 +356,10 @@ private boolean isLastCommitDuplicate;
         return token == null
                 ? new SessionCuts.Lease(cuts.getTransactionCut(), false)
                 : new SessionCuts.Lease(services.cutResolver().resolveReference(token), true);
+    }
+
+    SessionAudit getAudit() {
+        return audit;
     }
 
     Client getClient() {

@@ -1,7 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.security.Permissions;
-import com.sonmar.gateway.security.Reader;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -15,6 +13,8 @@ import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.Reader;
 import com.sonmar.gateway.session.SessionCuts.Lease;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.PositionedException;
@@ -52,7 +52,8 @@ final class PlannedStatement implements SessionStatement {
     /** The session's zone when the statement was prepared, which its {@code timestamptz} literals keep. */
     private @Nullable String preparedTimeZone;
 
-    private record CachedPlan(Catalog catalog, Reader reader, @Nullable String literalTimeZone, BoundStatement bound) {}
+    private record CachedPlan(
+            Catalog catalog, Reader reader, @Nullable String literalTimeZone, BoundStatement bound) {}
 
     PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
         this.session = session;
@@ -157,7 +158,7 @@ final class PlannedStatement implements SessionStatement {
         BoundStatement bound = planStatement(planningCut);
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
-        return switch (bound) {
+        StatementResult result = switch (bound) {
             case BoundStatement.Call call -> {
                 new Procedures(session).callProcedure(call, values);
                 yield new StatementResult.Completion("CALL");
@@ -173,6 +174,8 @@ final class PlannedStatement implements SessionStatement {
                 yield new StatementResult.Completion(tag, true);
             }
         };
+        session.getAudit().recordStatement(statement, bound, sql, parameters);
+        return result;
     }
 
     private boolean isRead() {
@@ -278,16 +281,22 @@ final class PlannedStatement implements SessionStatement {
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = createContext(cut).catalog();
         Reader reader = createReader(catalog, cut);
- String literalTimeZone = findLiteralTimeZone();
- if (cachedPlan == null || !cachedPlan.reader().equals(reader)
+        String literalTimeZone = findLiteralTimeZone();
+        if (cachedPlan == null
+                || !cachedPlan.reader().equals(reader)
                 || !cachedPlan.catalog().equals(catalog)
                 || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
             try {
                 cachedPlan = new CachedPlan(catalog, reader, literalTimeZone, planForReader(catalog, reader));
             } catch (SqlException e) {
                 // This plan is not cached, since it holds only for the current idempotency key.
-                return checkPrivileges(reader, new CommittedKeys(session, catalog)
-                        .planRetry(statement, this::planWithCatalog, new PositionedException(e, e.getPosition(sql))));
+                return checkPrivileges(
+                        reader,
+                        new CommittedKeys(session, catalog)
+                                .planRetry(
+                                        statement,
+                                        this::planWithCatalog,
+                                        new PositionedException(e, e.getPosition(sql))));
             }
         }
         return checkPrivileges(reader, cachedPlan.bound());
@@ -299,7 +308,8 @@ final class PlannedStatement implements SessionStatement {
 
     /** The objects of a transaction's DDL have their IDs only in {@code catalog}, which is what the statement sees at {@code cut}. */
     private Reader createReader(Catalog catalog, PinnedCut cut) {
-        boolean isFreshDraft = !catalog.equals(cut.getCatalog()) && !session.getTransaction().isRepeatableRead();
+        boolean isFreshDraft =
+                !catalog.equals(cut.getCatalog()) && !session.getTransaction().isRepeatableRead();
         return createReader(isFreshDraft ? new Permissions(session.getUser(), catalog) : session.getPermissions());
     }
 
@@ -317,7 +327,7 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private static BoundStatement checkPrivileges(Reader reader, BoundStatement bound) {
- StatementPrivileges.checkStatement(bound, reader.permissions());
+        StatementPrivileges.checkStatement(bound, reader.permissions());
         return bound;
     }
 

@@ -1,20 +1,21 @@
 package com.sonmar.gateway.session;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.type.DataType;
-import com.sonmar.functions.expression.Expressions;
-import java.util.List;
+
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import com.google.common.collect.Streams;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.coordinator.QueryOptions;
-import com.google.common.collect.Streams;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.metadata.Catalog;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the subqueries of row policies. They always read the newest rows, so an old cut gives no role the access that it had then. */
 record PolicySubqueries(GatewaySession session) {
@@ -22,12 +23,21 @@ record PolicySubqueries(GatewaySession session) {
     Value evaluatePlan(PlanNode plan, @Nullable PinnedCut freshCut) {
         PinnedCut cut = freshCut != null ? freshCut : session.getCuts().getSharedCut();
         Transaction transaction = session.getTransaction();
-        PlanNode current = freshCut != null ? plan : updateScans(plan, transaction.getSchemaChanges().getCatalog(cut));
+        PlanNode current = freshCut != null
+                ? plan
+                : updateScans(plan, transaction.getSchemaChanges().getCatalog(cut));
         Optional<PlanNode> overlaid = transaction.overlayChanges(current, cut);
         QueryOptions options = new QueryOptions(
-                session.getUser().name(), session.getTimeZone(), session.getVariables().isOn(SessionVariable.CACHE) && overlaid.isEmpty());
+                session.getUser().name(),
+                session.getTimeZone(),
+                session.getVariables().isOn(SessionVariable.CACHE) && overlaid.isEmpty());
         List<DataType> types = plan.getOutputTypes();
-        Batch row = Batch.concatenate(types, session.getServices().queryRunner().run(overlaid.orElse(current), cut, options).readAll());
+        Batch row = Batch.concatenate(
+                types,
+                session.getServices()
+                        .queryRunner()
+                        .run(overlaid.orElse(current), cut, options)
+                        .readAll());
         return new Value(types.getFirst(), row.getColumn(0).getObject(0));
     }
 
@@ -37,8 +47,16 @@ record PolicySubqueries(GatewaySession session) {
         }
         TableDefinition current = catalog.getTable(table.id()).definition();
         List<Integer> currentIds = Lists.transform(current.columns(), Column::id);
-        PlanNode scan = new PlanNode.Scan(current, columns.stream()
-                .map(index -> index < 0 ? index : currentIds.indexOf(table.columns().get(index).id())).toList());
-        return new PlanNode.Project(scan, Streams.zip(Plans.getColumns(scan).stream(), plan.getOutputTypes().stream(), Expressions::cast).toList());
+        PlanNode scan = new PlanNode.Scan(
+                current,
+                columns.stream()
+                        .map(index -> index < 0
+                                ? index
+                                : currentIds.indexOf(table.columns().get(index).id()))
+                        .toList());
+        return new PlanNode.Project(
+                scan,
+                Streams.zip(Plans.getColumns(scan).stream(), plan.getOutputTypes().stream(), Expressions::cast)
+                        .toList());
     }
 }

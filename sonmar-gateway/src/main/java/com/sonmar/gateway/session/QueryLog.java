@@ -62,6 +62,10 @@ public final class QueryLog {
             this.sql = Ascii.truncate(sql, MAX_TEXT_LENGTH, "...");
         }
 
+        String getSql() {
+            return sql;
+        }
+
         /** Continues a buffered write at its commit. The wait for the client in between does not count. */
         void resumeTiming() {
             startNanos = System.nanoTime() - executionNanos;

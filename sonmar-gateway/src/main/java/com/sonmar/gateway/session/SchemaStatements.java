@@ -1,9 +1,9 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.security.Privilege;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.kafka.SourceCatalog;
@@ -30,7 +30,8 @@ record SchemaStatements(GatewaySession session) {
                                 new SchemaCommand.CreateMaterializedView(
                                         view.withTimeZone(session.getTimeZone()), ifNotExists);
                             case SchemaCommand.CreateViewWithOptions create ->
-                                new SchemaCommand.CreateViewWithOptions(create.view().withTimeZone(session.getTimeZone()), create.options());
+                                new SchemaCommand.CreateViewWithOptions(
+                                        create.view().withTimeZone(session.getTimeZone()), create.options());
                             default -> command;
                         }));
     }

@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.schema.TableChangeDetector;
 import com.sonmar.gateway.security.Authenticator;
@@ -25,6 +26,7 @@ public record SessionServices(
         QueryAdmission admission,
         LoadShedder loadShedder,
         QueryLog queryLog,
+        AuditLog auditLog,
         CutResolver cutResolver,
         QueryRunner queryRunner,
         WriteService writeService,

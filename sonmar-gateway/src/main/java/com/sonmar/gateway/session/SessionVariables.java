@@ -1,9 +1,9 @@
 package com.sonmar.gateway.session;
 
-import java.util.List;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +26,10 @@ final class SessionVariables {
     private @Nullable Map<String, String> reportedValues;
 
     /** {@code startupSettings} override {@code roleSettings}. */
-    SessionVariables(Map<String, String> clusterSettings, Map<String, String> roleSettings, Map<String, String> startupSettings) {
+    SessionVariables(
+            Map<String, String> clusterSettings,
+            Map<String, String> roleSettings,
+            Map<String, String> startupSettings) {
         this.clusterSettings = clusterSettings;
         for (Map<String, String> settings : List.of(roleSettings, startupSettings)) {
             settings.forEach((name, value) -> {
@@ -147,7 +150,9 @@ final class SessionVariables {
 
     void resetAll() {
         for (SessionVariable variable : SessionVariable.values()) {
-            if (!variable.isReadOnly() && variable != SessionVariable.ROLE && !Transaction.isTransactionMode(variable)) {
+            if (!variable.isReadOnly()
+                    && variable != SessionVariable.ROLE
+                    && !Transaction.isTransactionMode(variable)) {
                 setValue(variable, null);
             }
         }

@@ -1,11 +1,11 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.security.Permissions;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.metadata.Catalog;
@@ -19,11 +19,15 @@ import java.util.Map;
 import java.util.UUID;
 
 /** One execution of a statement: its session, its cut, and the catalog against which it is planned. A cut that {@code isFresh} is no token's or transaction's. */
-record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, boolean isFresh) implements SystemContext {
+record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, boolean isFresh)
+        implements SystemContext {
     /** Returns the context of a statement that sees the DDL of its transaction. */
     static StatementContext createInTransaction(GatewaySession session, PinnedCut cut) {
         return new StatementContext(
-                session, cut, session.getTransaction().getSchemaChanges().getCatalog(cut), !session.getTransaction().isRepeatableRead());
+                session,
+                cut,
+                session.getTransaction().getSchemaChanges().getCatalog(cut),
+                !session.getTransaction().isRepeatableRead());
     }
 
     /** Returns the client's values and then the session's. */
@@ -34,8 +38,10 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
             values.add(
                     switch (value) {
                         case SessionValue.UserName _ -> Value.ofText(getUser().getCurrentName());
-                        case SessionValue.SessionUserName _ -> Value.ofText(getUser().name());
-                        case SessionValue.PolicySubquery(PlanNode plan) -> new PolicySubqueries(session).evaluatePlan(bindPlan(plan, values), isFresh ? cut : null);
+                        case SessionValue.SessionUserName _ ->
+                            Value.ofText(getUser().name());
+                        case SessionValue.PolicySubquery(PlanNode plan) ->
+                            new PolicySubqueries(session).evaluatePlan(bindPlan(plan, values), isFresh ? cut : null);
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());
@@ -47,8 +53,6 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
         }
         return values;
     }
-
-    
 
     /** Returns {@code plan} with {@code values} for its parameters and rows for its system tables. */
     PlanNode bindPlan(PlanNode plan, List<Value> values) {
@@ -67,11 +71,11 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
     }
 
     @Override
- public Permissions getPermissions() {
- return session.getPermissions();
- }
+    public Permissions getPermissions() {
+        return session.getPermissions();
+    }
 
- @Override
+    @Override
     public Map<String, String> getSettings() {
         return session.getVariables().getAllValues();
     }

@@ -1,12 +1,12 @@
 package com.sonmar.gateway.session;
 
-import java.util.function.Supplier;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.SchemaCommand;
+import java.util.function.Supplier;
 
 /**
  * Checks a planned statement on every execution, before any cache is consulted. A kind that it does not name needs a superuser. The binder
@@ -21,7 +21,7 @@ final class StatementPrivileges {
         }
         switch (statement) {
             // CREATE TABLE is checked against the catalog version that it changes.
- case BoundStatement.Query _, BoundStatement.CopyTo _, BoundStatement.CreateTable _ -> {}
+            case BoundStatement.Query _, BoundStatement.CopyTo _, BoundStatement.CreateTable _ -> {}
             case BoundStatement.CopyFrom copy -> permissions.checkPrivilege(copy.table(), Privilege.WRITE);
             case BoundStatement.Insert insert -> {
                 permissions.checkPrivilege(insert.table(), Privilege.WRITE);
@@ -60,7 +60,7 @@ final class StatementPrivileges {
                     Command.Discard _ -> {}
             // These are checked against the catalog version that they change.
             case SchemaCommand _, Command.ChangeAccounts _ -> {}
- default -> permissions.get().checkSuperuser();
+            default -> permissions.get().checkSuperuser();
         }
     }
 

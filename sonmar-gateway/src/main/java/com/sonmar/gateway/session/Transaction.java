@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.audit.AuditEvent;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.gateway.security.User;
@@ -39,6 +40,7 @@ final class Transaction {
     private final SessionServices services;
     private final SessionVariables variables;
     private final SessionCuts cuts;
+    private final SessionAudit audit;
     private final PendingSchemaChanges schemaChanges;
     private final RetryHistory retryHistory = new RetryHistory();
     private final Cursors cursors = new Cursors();
@@ -66,12 +68,19 @@ final class Transaction {
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
-    Transaction(SessionServices services, Supplier<User> currentUser, SessionVariables variables, SessionCuts cuts) {
+    Transaction(
+            SessionServices services,
+            Supplier<User> currentUser,
+            SessionVariables variables,
+            SessionCuts cuts,
+            SessionAudit audit) {
+        this.audit = audit;
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(),
                 services.cutResolver(),
                 services.systemTables(),
-                services.changeDetector(), currentUser);
+                services.changeDetector(),
+                currentUser);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -152,6 +161,7 @@ final class Transaction {
                 schemaChanges.getStepCount(),
                 cursors.getOpenedCount(),
                 variables.copyChanges()));
+        audit.recordSavepoint(savepointCount);
     }
 
     void releaseSavepoint(String name) {
@@ -307,6 +317,7 @@ final class Transaction {
                     : e;
         }
         Result result = new Result(changes.formatUnreportedTags(outcome.rowCounts()), outcome.duplicateKey());
+        audit.endStatements(0, AuditEvent.SUCCESS);
         variables.commitChanges();
         cursors.markCommitted();
         if (keepsReads) {
@@ -382,6 +393,7 @@ final class Transaction {
     }
 
     private void restoreSavepoint(Savepoint savepoint) {
+        audit.endStatements(savepoint.id(), AuditEvent.ROLLED_BACK);
         if (writes != null) {
             writes.rollBackTo(savepoint.writeMarker());
         }
@@ -408,6 +420,7 @@ final class Transaction {
     }
 
     private void discardChanges() {
+        audit.endStatements(0, AuditEvent.ROLLED_BACK);
         schemaChanges.clear();
         hasCommittedEarlierGroup = false;
         releaseResources();

@@ -1,7 +1,7 @@
 package com.sonmar.gateway.system;
 
-import com.sonmar.gateway.security.Permissions;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.SessionActivity;

@@ -10,6 +10,7 @@ import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.log.Barrier;
@@ -37,6 +38,7 @@ class GatewaySessionTest {
                     new QueryAdmission(1, Ticker.systemTicker()),
                     new LoadShedder(Duration.ofSeconds(1), Ticker.systemTicker()),
                     new QueryLog(Duration.ofMinutes(1)),
+                    AuditLog.DISABLED,
                     resolver,
                     this::runQuery,
                     null,

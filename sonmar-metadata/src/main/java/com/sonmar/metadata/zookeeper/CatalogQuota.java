@@ -138,9 +138,17 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
     }
 
     private static boolean hasAllEntries(Account account, Account other) {
-        return account.profile().settings().entrySet().containsAll(other.profile().settings().entrySet())
-                && account.profile().memberships().keySet().containsAll(other.profile().memberships().keySet())
-                && account.columnGrants().keySet().containsAll(other.columnGrants().keySet())
+        return account.profile()
+                        .settings()
+                        .entrySet()
+                        .containsAll(other.profile().settings().entrySet())
+                && account.profile()
+                        .memberships()
+                        .keySet()
+                        .containsAll(other.profile().memberships().keySet())
+                && account.columnGrants()
+                        .keySet()
+                        .containsAll(other.columnGrants().keySet())
                 && account.defaultGrants().containsAll(other.defaultGrants());
     }
 

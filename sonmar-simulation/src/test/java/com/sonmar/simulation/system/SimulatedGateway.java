@@ -12,6 +12,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.GatewaySettings;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.schema.TableChangeDetector;
 import com.sonmar.gateway.security.Authenticator;
@@ -85,6 +86,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new QueryAdmission(2, Ticker.systemTicker()),
                 new LoadShedder(context.settings().get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(context.settings().get(GatewaySettings.SLOW_QUERY_TIME)),
+                AuditLog.DISABLED,
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,

@@ -1,14 +1,15 @@
 package com.sonmar.sql.algebra;
-import com.sonmar.execution.plan.ColumnPruner;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.ColumnPruner;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.List;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.Value;
 
 /** Stands in for the columns that a role may not read. A plan never has their values, and is refused if it needs one. */
 public final class DeniedColumns {
@@ -23,16 +24,24 @@ public final class DeniedColumns {
 
     /** Returns {@code plan} without markers, or throws SQLSTATE 42501 if it uses one. */
     static PlanNode removeMarkers(PlanNode plan) {
-        if (!Plans.containsNode(plan, node -> node instanceof PlanNode.Project project && project.expressions().stream().anyMatch(DeniedColumns::isMarker))) {
+        if (!Plans.containsNode(
+                plan,
+                node -> node instanceof PlanNode.Project project
+                        && project.expressions().stream().anyMatch(DeniedColumns::isMarker))) {
             return plan;
         }
-        return Plans.rewriteExpressions(ColumnPruner.pruneColumns(plan), expression -> Expressions.rewrite(expression, node -> {
-            if (isMarker(node)) {
-                Expression.Constant message = (Expression.Constant) Expressions.getChildren(node).getFirst();
-                throw new SonmarException(SqlState.INSUFFICIENT_PRIVILEGE, String.valueOf(message.value().object()));
-            }
-            return node;
-        }));
+        return Plans.rewriteExpressions(
+                ColumnPruner.pruneColumns(plan),
+                expression -> Expressions.rewrite(expression, node -> {
+                    if (isMarker(node)) {
+                        Expression.Constant message = (Expression.Constant)
+                                Expressions.getChildren(node).getFirst();
+                        throw new SonmarException(
+                                SqlState.INSUFFICIENT_PRIVILEGE,
+                                String.valueOf(message.value().object()));
+                    }
+                    return node;
+                }));
     }
 
     private static boolean isMarker(Expression node) {

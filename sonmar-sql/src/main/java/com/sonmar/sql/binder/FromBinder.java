@@ -177,7 +177,8 @@ final class FromBinder {
         NamedRelations relations = context.getNamedRelations();
         Alias alias = relations.resolveAlias(reference);
         BoundQuery query = relations.findRelation(context, reference);
-        Source source = query == null ? bindRestrictedScan(context.getTable(reference), alias)
+        Source source = query == null
+                ? bindRestrictedScan(context.getTable(reference), alias)
                 : toViewSource(query, reference.name(), alias);
         List<String> rowNames = query == null
                 ? relations.getStoredTable(context.getTable(reference)).columns().stream()
@@ -193,7 +194,8 @@ final class FromBinder {
     private Source bindRestrictedScan(TableDefinition table, @Nullable Alias alias) {
         Source all = bindScan(table, alias);
         PlanNode.Scan scan = (PlanNode.Scan) all.relation().getUnoptimizedPlan();
-        ReadRestrictions restrictions = new ReadRestrictions(context, context.getNamedRelations().resolveAccess(table.id()));
+        ReadRestrictions restrictions =
+                new ReadRestrictions(context, context.getNamedRelations().resolveAccess(table.id()));
         return new Source(restrictions.restrictTable(all.relation(), scan.table(), scan.columns()), all.scope());
     }
 

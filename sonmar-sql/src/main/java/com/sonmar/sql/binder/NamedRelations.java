@@ -1,30 +1,30 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.functions.expression.Expression;
-import java.util.HashSet;
-import com.sonmar.sql.statement.ReadAccess;
-import com.sonmar.common.security.RowPolicy;
-import java.util.function.Supplier;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.Alias;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
@@ -196,14 +196,21 @@ final class NamedRelations {
             Map<String, Source> viewSources,
             @Nullable String timeZone,
             @Nullable NameUses viewUses) {
-        return bindStoredText(context, viewSources, timeZone, viewUses,
-                () -> new QueryBinder(Environment.of(context)).bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax()));
+        return bindStoredText(
+                context,
+                viewSources,
+                timeZone,
+                viewUses,
+                () -> new QueryBinder(Environment.of(context))
+                        .bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax()));
     }
 
     /** Runs {@code binding} with the names of {@code condition}, which is a policy of {@code table}. */
-    Expression bindPolicyText(BindContext context, TableDefinition table, RowPolicy.Condition condition, Supplier<Expression> binding) {
+    Expression bindPolicyText(
+            BindContext context, TableDefinition table, RowPolicy.Condition condition, Supplier<Expression> binding) {
         if (!policyTableIds.add(table.id())) {
-            throw SqlState.INVALID_OBJECT_DEFINITION.toException("infinite recursion detected in policy for relation \"%s\"", table.name());
+            throw SqlState.INVALID_OBJECT_DEFINITION.toException(
+                    "infinite recursion detected in policy for relation \"%s\"", table.name());
         }
         try {
             return bindStoredText(context, condition.sources(), condition.timeZone(), null, binding);
@@ -212,7 +219,12 @@ final class NamedRelations {
         }
     }
 
-    private <T> T bindStoredText(BindContext context, Map<String, Source> viewSources, @Nullable String timeZone, @Nullable NameUses viewUses, Supplier<T> binding) {
+    private <T> T bindStoredText(
+            BindContext context,
+            Map<String, Source> viewSources,
+            @Nullable String timeZone,
+            @Nullable NameUses viewUses,
+            Supplier<T> binding) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
                     "statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
@@ -227,7 +239,7 @@ final class NamedRelations {
         viewDepth++;
         context.enterNesting();
         try {
- return binding.get();
+            return binding.get();
         } catch (SqlException e) {
             // Its offset refers to the view's text.
             throw new SonmarException(e.getState(), String.valueOf(e.getMessage()), e);

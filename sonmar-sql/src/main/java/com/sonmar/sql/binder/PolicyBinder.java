@@ -1,16 +1,17 @@
 package com.sonmar.sql.binder;
-import java.util.ArrayList;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import java.util.function.IntFunction;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.SessionValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import com.sonmar.common.security.RowPolicy;
-import com.sonmar.sql.statement.SessionValue;
-import com.sonmar.sql.parser.SqlParser;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
+import java.util.function.IntFunction;
 
 /**
  * Binds a table's row policies to one condition without subqueries, which the session evaluates first instead. The condition is thus the first
@@ -23,13 +24,16 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
     Expression bindPolicies(List<RowPolicy> policies) {
         List<Expression> alternatives = new ArrayList<>();
         List<Expression> conjuncts = new ArrayList<>();
-        policies.forEach(policy -> (policy.permissive() ? alternatives : conjuncts).add(bindCondition(policy.condition())));
+        policies.forEach(
+                policy -> (policy.permissive() ? alternatives : conjuncts).add(bindCondition(policy.condition())));
         conjuncts.addFirst(Expressions.or(alternatives));
         return Expressions.and(conjuncts);
     }
 
     Expression bindCondition(RowPolicy.Condition condition) {
-        Map<Integer, String> namesById = Objects.requireNonNull(condition.sources().get(condition.tableName())).columnNames();
+        Map<Integer, String> namesById = Objects.requireNonNull(
+                        condition.sources().get(condition.tableName()))
+                .columnNames();
         List<String> names = new ArrayList<>();
         List<Expression> values = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
@@ -38,9 +42,14 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                 values.add(columns.apply(index));
             }
         }
-        ExpressionBinder binder = new ExpressionBinder(Environment.of(context), Scope.of(condition.tableName(), names, values), Clause.WHERE);
-        Expression bound = context.getNamedRelations().bindPolicyText(
-                context, table, condition, () -> binder.bindCondition("POLICY", SqlParser.parseExpression(condition.sql())));
+        ExpressionBinder binder = new ExpressionBinder(
+                Environment.of(context), Scope.of(condition.tableName(), names, values), Clause.WHERE);
+        Expression bound = context.getNamedRelations()
+                .bindPolicyText(
+                        context,
+                        table,
+                        condition,
+                        () -> binder.bindCondition("POLICY", SqlParser.parseExpression(condition.sql())));
         if (Expressions.containsVolatile(bound)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException("a volatile function in a policy is not supported");
         }
@@ -54,22 +63,31 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
         List<Expression> operands = Expressions.getChildren(node);
         if (!subquery.parameters().isEmpty() || operands.size() > 1) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "a subquery that reads the row of table \"%s\" is not supported in its policy; write column IN (SELECT ...)", table.name());
+                    "a subquery that reads the row of table \"%s\" is not supported in its policy; write column IN (SELECT ...)",
+                    table.name());
         }
         if (operands.isEmpty()) {
             return createParameter(node);
         }
-        Expression array = SubqueryBinder.collectArray(subquery.relation(), subquery.relation().getColumns().getFirst(),
-                (rows, output) -> context.getPlaceholders().add(
-                        new Placeholders.Subquery(Placeholders.SubqueryKind.SCALAR, rows.project(List.of(output)), List.of(), ""),
-                        List.of(), output.type()));
+        Expression array = SubqueryBinder.collectArray(
+                subquery.relation(),
+                subquery.relation().getColumns().getFirst(),
+                (rows, output) -> context.getPlaceholders()
+                        .add(
+                                new Placeholders.Subquery(
+                                        Placeholders.SubqueryKind.SCALAR, rows.project(List.of(output)), List.of(), ""),
+                                List.of(),
+                                output.type()));
         return context.getCoercions().createCall("= any", List.of(operands.getFirst(), createParameter(array)));
     }
 
     private Expression createParameter(Expression subquery) {
         RowSource row = new RowSource(context, context.getRelations().createSingleRow());
         Expression value = row.resolve(subquery);
-        return context.getParameters().addSessionValue(
-                new SessionValue.PolicySubquery(row.getRelation().project(List.of(value)).toPlan()), value.type());
+        return context.getParameters()
+                .addSessionValue(
+                        new SessionValue.PolicySubquery(
+                                row.getRelation().project(List.of(value)).toPlan()),
+                        value.type());
     }
 }

@@ -1,20 +1,21 @@
 package com.sonmar.sql.binder;
-import java.util.ArrayList;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
-import com.sonmar.sql.algebra.DeniedColumns;
-import com.sonmar.functions.expression.Expression;
-import java.util.function.IntFunction;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.sql.algebra.DeniedColumns;
 import com.sonmar.sql.algebra.Relation;
-import com.sonmar.common.security.RowPolicy;
+import com.sonmar.sql.statement.ReadAccess;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.schema.CatalogObject.View;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Limits a table or view to the rows and columns of {@code access}. */
 record ReadRestrictions(BindContext context, ReadAccess access) {
@@ -22,16 +23,22 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
     Relation restrictTable(Relation scan, TableDefinition table, List<Integer> columnIndexes) {
         Relation rows = scan;
         if (access.columnIds() instanceof Set<Integer> columnIds && columnIds.isEmpty()) {
-            throw SqlState.INSUFFICIENT_PRIVILEGE.toException("permission denied for table %s: it needs the READ privilege", table.name());
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                    "permission denied for table %s: it needs the READ privilege", table.name());
         }
         if (access.policies() instanceof List<RowPolicy> policies) {
             if (access.rejectsPolicies()) {
                 throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
                         "query would be affected by row-level security policy for table \"%s\"", table.name());
             }
-            rows = scan.filter(new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index))).bindPolicies(policies));
+            rows = scan.filter(
+                    new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index)))
+                            .bindPolicies(policies));
         }
-        return denyColumns(rows, "table " + table.name(), output -> columnIndexes.get(output) < 0 ? null : table.columns().get(columnIndexes.get(output)));
+        return denyColumns(
+                rows,
+                "table " + table.name(),
+                output -> columnIndexes.get(output) < 0 ? null : table.columns().get(columnIndexes.get(output)));
     }
 
     BoundQuery restrictView(BoundQuery query, View view) {
@@ -40,7 +47,10 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
         }
         Relation rows = query.toRelation();
         // Other operators keep their filters before those of the enclosing query.
-        if (access.isBarrier() && Plans.containsNode(rows.getUnoptimizedPlan(), node -> node instanceof PlanNode.Join || node instanceof PlanNode.Apply)) {
+        if (access.isBarrier()
+                && Plans.containsNode(
+                        rows.getUnoptimizedPlan(),
+                        node -> node instanceof PlanNode.Join || node instanceof PlanNode.Apply)) {
             rows = rows.limit(QueryBinder.NO_LIMIT, QueryBinder.NO_LIMIT);
         }
         return BoundQuery.of(denyColumns(rows, "view " + view.name(), view.columns()::get), query.names());
@@ -55,9 +65,14 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
         for (int index = 0; index < outputs.size(); index++) {
             Column column = columns.apply(index);
             if (column == null || !columnIds.contains(column.id())) {
-                outputs.set(index, DeniedColumns.createMarker(
-                        "permission denied for %s: %s needs the READ privilege".formatted(relationLabel, column == null ? "a hidden column" : "column " + column.name()),
-                        outputs.get(index).type()));
+                outputs.set(
+                        index,
+                        DeniedColumns.createMarker(
+                                "permission denied for %s: %s needs the READ privilege"
+                                        .formatted(
+                                                relationLabel,
+                                                column == null ? "a hidden column" : "column " + column.name()),
+                                outputs.get(index).type()));
             }
         }
         return rows.project(outputs);

@@ -1,7 +1,7 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.common.security.RowPolicy;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -63,7 +63,13 @@ public final class StatementBinder {
     /** Throws unless {@code condition} is a valid row policy of {@code table}. */
     public static void checkPolicy(TableDefinition table, RowPolicy.Condition condition, TableLookup tables) {
         BindContext context = new BindContext(SqlParser.parseViewQuery("SELECT"), tables, List.of());
-        new PolicyBinder(context, table, new FromBinder(Environment.of(context)).bindScan(table, null).relation().getColumns()::get)
+        new PolicyBinder(
+                        context,
+                        table,
+                        new FromBinder(Environment.of(context))
+                                .bindScan(table, null)
+                                .relation()
+                                .getColumns()::get)
                 .bindCondition(condition);
     }
 

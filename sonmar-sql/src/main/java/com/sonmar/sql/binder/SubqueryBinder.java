@@ -1,6 +1,5 @@
 package com.sonmar.sql.binder;
 
-import java.util.function.BiFunction;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -18,6 +17,7 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Binds one subquery in an expression to a placeholder. */
@@ -72,12 +72,15 @@ final class SubqueryBinder {
     }
 
     /** Returns the array of {@code element} over {@code rows}. {@code scalarFactory} makes a subquery of a relation and its output. */
-    static Expression collectArray(Relation rows, Expression element, BiFunction<Relation, Expression, Expression> scalarFactory) {
+    static Expression collectArray(
+            Relation rows, Expression element, BiFunction<Relation, Expression, Expression> scalarFactory) {
         DataType type = AggregateBinder.getArrayType(element.type());
-        Relation array = rows.aggregate(List.of(), List.of(new AggregateCall("array_agg", List.of(element), false, null, type)));
+        Relation array =
+                rows.aggregate(List.of(), List.of(new AggregateCall("array_agg", List.of(element), false, null, type)));
         return scalarFactory.apply(
                 array,
-                new Expression.Coalesce(List.of(array.getColumns().getFirst(), new Expression.Constant(new Value(type, List.of())))));
+                new Expression.Coalesce(
+                        List.of(array.getColumns().getFirst(), new Expression.Constant(new Value(type, List.of())))));
     }
 
     /** Binds {@code operands symbol ANY (subquery)} or, if {@code all}, {@code ALL}. */

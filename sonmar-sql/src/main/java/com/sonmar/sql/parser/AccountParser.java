@@ -1,19 +1,20 @@
 package com.sonmar.sql.parser;
-import com.sonmar.common.security.AccessOption;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.security.AccessOption;
 import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.AccountStatement.ChangeRelation;
+import com.sonmar.sql.statement.AccountStatement.RelationAction;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.sql.statement.SchemaCommand;
 import java.util.Set;
-import com.sonmar.sql.syntax.SqlException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.syntax.StatementNode;
-import com.sonmar.sql.statement.AccountStatement.ChangeRelation;
-import com.sonmar.sql.statement.AccountStatement.RelationAction;
+import org.jspecify.annotations.Nullable;
 
 /** Parses an {@link AccountStatement}. It handles owners, row security and view options itself. */
 record AccountParser(TokenStream tokens) {
@@ -41,8 +42,12 @@ record AccountParser(TokenStream tokens) {
             String name = tokens.parseIdentifier().name();
             String tableName = parsePolicyTable();
             tokens.refuse("rename", "renaming a policy");
-            return new ChangeRelation("ALTER POLICY", tableName, false,
-                    new AccountStatement.AlterPolicy(name, tokens.accept("to") ? roles.parseRoleNames() : null, parseCondition()));
+            return new ChangeRelation(
+                    "ALTER POLICY",
+                    tableName,
+                    false,
+                    new AccountStatement.AlterPolicy(
+                            name, tokens.accept("to") ? roles.parseRoleNames() : null, parseCondition()));
         }
         if (tokens.acceptSequence("drop", "policy")) {
             boolean ifExists = tokens.acceptSequence("if", "exists");
@@ -64,9 +69,12 @@ record AccountParser(TokenStream tokens) {
                 throw SqlException.forUnsupported(option.offset(), "the view option " + option.name());
             }
             if (!TRUE_VALUES.contains(value) && !FALSE_VALUES.contains(value)) {
-                throw SqlState.INVALID_PARAMETER_VALUE.toException("invalid value for boolean option \"%s\": %s", option.name(), option.value());
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "invalid value for boolean option \"%s\": %s", option.name(), option.value());
             }
-            options.put(AccessOption.valueOf(option.name().toUpperCase(Locale.ROOT)), hasValues && TRUE_VALUES.contains(value));
+            options.put(
+                    AccessOption.valueOf(option.name().toUpperCase(Locale.ROOT)),
+                    hasValues && TRUE_VALUES.contains(value));
         }
         return options;
     }
@@ -93,8 +101,11 @@ record AccountParser(TokenStream tokens) {
         if (tokens.acceptSequence("owner", "to")) {
             return new AccountStatement.SetOwner(new RoleParser(tokens).parseRoleName());
         }
-        if (kind == SchemaCommand.RelationKind.VIEW && tokens.peek().isKeywordIn(OPTION_VERBS) && tokens.peek(1).matches("(")) {
-            return new AccountStatement.SetOptions(parseViewOptions(tokens.next().matches("set")));
+        if (kind == SchemaCommand.RelationKind.VIEW
+                && tokens.peek().isKeywordIn(OPTION_VERBS)
+                && tokens.peek(1).matches("(")) {
+            return new AccountStatement.SetOptions(
+                    parseViewOptions(tokens.next().matches("set")));
         }
         if (!tokens.peek().isKeywordIn(ROW_SECURITY_VERBS)) {
             return null;
@@ -103,7 +114,8 @@ record AccountParser(TokenStream tokens) {
         boolean isForce = verb.equals("force") || tokens.accept("force");
         return tokens.acceptSequence("row", "level", "security")
                 ? new AccountStatement.SetOptions(Map.of(
-                        isForce ? AccessOption.FORCE_ROW_SECURITY : AccessOption.ROW_SECURITY, verb.equals("enable") || verb.equals("force")))
+                        isForce ? AccessOption.FORCE_ROW_SECURITY : AccessOption.ROW_SECURITY,
+                        verb.equals("enable") || verb.equals("force")))
                 : null;
     }
 
@@ -113,11 +125,16 @@ record AccountParser(TokenStream tokens) {
         boolean permissive = tokens.acceptSequence("as", "permissive") || !tokens.acceptSequence("as", "restrictive");
         boolean selectOnly = !tokens.acceptSequence("for", "all") && tokens.acceptSequence("for", "select");
         tokens.refuse("for", "a policy for INSERT, UPDATE or DELETE");
-        List<String> roleNames = tokens.accept("to") ? new RoleParser(tokens).parseRoleNames() : List.of(Account.PUBLIC_NAME);
+        List<String> roleNames =
+                tokens.accept("to") ? new RoleParser(tokens).parseRoleNames() : List.of(Account.PUBLIC_NAME);
         if (!(parseCondition() instanceof String sql)) {
             throw tokens.createUnsupportedError("a policy without USING");
         }
-        return new ChangeRelation("CREATE POLICY", tableName, false, new AccountStatement.CreatePolicy(name, permissive, selectOnly, roleNames, sql));
+        return new ChangeRelation(
+                "CREATE POLICY",
+                tableName,
+                false,
+                new AccountStatement.CreatePolicy(name, permissive, selectOnly, roleNames, sql));
     }
 
     private String parsePolicyTable() {

@@ -1,17 +1,18 @@
 package com.sonmar.sql.parser;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.sql.statement.AccountStatement;
+import com.sonmar.sql.statement.AccountStatement.FutureRelations;
+import com.sonmar.sql.statement.AccountStatement.GrantTarget;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.security.Privilege;
 import java.util.Set;
-import com.sonmar.common.error.SqlState;
 import java.util.TreeSet;
-import com.sonmar.sql.statement.AccountStatement.FutureRelations;
-import com.sonmar.sql.statement.AccountStatement.GrantTarget;
+import org.jspecify.annotations.Nullable;
 
 /** Parses GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. */
 final class GrantParser {
@@ -43,7 +44,8 @@ final class GrantParser {
         }
         boolean isGrant = parseVerb();
         int distance = 0;
-        while (!tokens.peek(distance).isKeywordIn(PRIVILEGE_LIST_ENDS) && tokens.peek(distance).kind() != Token.Kind.END) {
+        while (!tokens.peek(distance).isKeywordIn(PRIVILEGE_LIST_ENDS)
+                && tokens.peek(distance).kind() != Token.Kind.END) {
             distance++;
         }
         return tokens.peek(distance).matches("on") ? parseGrants(isGrant, null) : parseMembership(isGrant);
@@ -77,7 +79,10 @@ final class GrantParser {
         List<String> roleNames = parseNames();
         List<String> memberNames = parseGrantees(isGrant);
         return new AccountStatement.ChangeMembership(
-                isGrant, roleNames, memberNames, isGrant ? tokens.acceptSequence("with", "admin", "option") : revokesOption);
+                isGrant,
+                roleNames,
+                memberNames,
+                isGrant ? tokens.acceptSequence("with", "admin", "option") : revokesOption);
     }
 
     private AccountStatement parseGrants(boolean isGrant, @Nullable FutureRelations futureRelations) {
@@ -93,20 +98,25 @@ final class GrantParser {
         if (rowPrivileges.equals(ROW_PRIVILEGES)) {
             privileges.add(Privilege.WRITE);
         } else if (!rowPrivileges.isEmpty()) {
-            throw tokens.createUnsupportedError("a separate privilege for INSERT, UPDATE or DELETE (WRITE covers all three)");
+            throw tokens.createUnsupportedError(
+                    "a separate privilege for INSERT, UPDATE or DELETE (WRITE covers all three)");
         }
         tokens.expect("on");
         if (futureRelations != null && !tokens.accept("tables")) {
             throw tokens.createUnsupportedError("a default privilege on other objects than TABLES");
         }
         GrantTarget target = futureRelations != null ? futureRelations : parseTarget();
-        Set<Privilege> validPrivileges = target instanceof AccountStatement.Schemas ? Privilege.OF_SCHEMA : Privilege.OF_RELATION;
-        if (!validPrivileges.containsAll(privileges) || (!columnNames.isEmpty() && !(target instanceof AccountStatement.Relations))) {
-            throw SqlState.INVALID_GRANT_OPERATION.toException("invalid privilege type for this object; expected one of %s", new TreeSet<>(validPrivileges));
+        Set<Privilege> validPrivileges =
+                target instanceof AccountStatement.Schemas ? Privilege.OF_SCHEMA : Privilege.OF_RELATION;
+        if (!validPrivileges.containsAll(privileges)
+                || (!columnNames.isEmpty() && !(target instanceof AccountStatement.Relations))) {
+            throw SqlState.INVALID_GRANT_OPERATION.toException(
+                    "invalid privilege type for this object; expected one of %s", new TreeSet<>(validPrivileges));
         }
         List<String> roleNames = parseGrantees(isGrant);
         tokens.refuse("with", "WITH GRANT OPTION");
-        return new AccountStatement.ChangeGrants(isGrant, isAll ? validPrivileges : privileges, columnNames, target, roleNames);
+        return new AccountStatement.ChangeGrants(
+                isGrant, isAll ? validPrivileges : privileges, columnNames, target, roleNames);
     }
 
     private GrantTarget parseTarget() {
@@ -116,7 +126,8 @@ final class GrantParser {
         if (tokens.peek(1).isIdentifier() && tokens.accept("schema")) {
             return new AccountStatement.Schemas(parseNames());
         }
-        if (tokens.isAt("all") || (tokens.peek(1).isIdentifier() && tokens.peek().isKeywordIn(OTHER_OBJECTS))) {
+        if (tokens.isAt("all")
+                || (tokens.peek(1).isIdentifier() && tokens.peek().isKeywordIn(OTHER_OBJECTS))) {
             throw tokens.createUnsupportedError("a privilege on other objects than tables, views and schemas");
         }
         tokens.accept("table");
@@ -139,7 +150,8 @@ final class GrantParser {
         Token keyword = tokens.peek();
         if (tokens.acceptAny("read", "select")) {
             if (tokens.isAt("(")) {
-                columnNames.addAll(tokens.parseParenthesizedList(() -> tokens.parseIdentifier().name()));
+                columnNames.addAll(tokens.parseParenthesizedList(
+                        () -> tokens.parseIdentifier().name()));
             } else {
                 privileges.add(Privilege.READ);
             }

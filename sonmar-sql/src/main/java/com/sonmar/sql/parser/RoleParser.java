@@ -1,20 +1,21 @@
 package com.sonmar.sql.parser;
-import com.sonmar.sql.statement.AccountStatement;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
-import com.sonmar.sql.statement.Command;
-import java.util.EnumMap;
+
 import com.google.common.primitives.Ints;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import com.sonmar.common.security.RoleFlag;
-import java.util.Set;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.RoleFlag;
+import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.AccountStatement.ChangeMembership;
 import com.sonmar.sql.statement.AccountStatement.RoleOptions;
 import com.sonmar.sql.statement.AccountStatement.SetRoleSetting;
+import com.sonmar.sql.statement.Command;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Parses CREATE, ALTER and DROP of a role, user or group. */
 record RoleParser(TokenStream tokens) {
@@ -32,14 +33,16 @@ record RoleParser(TokenStream tokens) {
         boolean isUser = tokens.next().matches("user");
         if (verb.equals("drop")) {
             boolean ifExists = tokens.acceptSequence("if", "exists");
-            return new AccountStatement.DropRole(tokens.parseList(() -> tokens.parseIdentifier().name()), ifExists);
+            return new AccountStatement.DropRole(
+                    tokens.parseList(() -> tokens.parseIdentifier().name()), ifExists);
         }
         Map<RoleFlag, Boolean> flags = new EnumMap<>(RoleFlag.class);
         if (verb.equals("create")) {
             String name = tokens.parseIdentifier().name();
             List<ChangeMembership> memberships = new ArrayList<>();
             flags.put(RoleFlag.NOLOGIN, !isUser);
-            return new AccountStatement.CreateRole(name, parseOptions(flags, () -> acceptMembership(name, memberships)), memberships);
+            return new AccountStatement.CreateRole(
+                    name, parseOptions(flags, () -> acceptMembership(name, memberships)), memberships);
         }
         tokens.refuse("all", "ALTER ROLE ALL");
         String name = parseRoleName();
@@ -77,7 +80,9 @@ record RoleParser(TokenStream tokens) {
         tokens.accept("with");
         while (!tokens.isAtStatementEnd()) {
             if (tokens.accept("password") || tokens.acceptSequence("encrypted", "password")) {
-                password = tokens.accept("null") ? "" : tokens.expectKind(Token.Kind.STRING).text();
+                password = tokens.accept("null")
+                        ? ""
+                        : tokens.expectKind(Token.Kind.STRING).text();
             } else if (tokens.isAt("superuser") || tokens.isAt("nosuperuser")) {
                 superuser = tokens.next().matches("superuser");
             } else if (tokens.acceptSequence("connection", "limit")) {

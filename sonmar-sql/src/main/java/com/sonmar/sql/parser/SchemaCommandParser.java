@@ -1,17 +1,17 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.common.security.AccessOption;
-import java.util.EnumMap;
-import java.util.Map;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SchemaCommand.Action;
 import com.sonmar.sql.statement.SchemaCommand.RelationKind;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,8 @@ final class SchemaCommandParser {
         }
         if (acceptKeywords("create materialized view")) {
             boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
-            SchemaCommand.CreateView view = parseCreateView(false, () -> tokens.refuse("with", "an option of a materialized view"));
+            SchemaCommand.CreateView view =
+                    parseCreateView(false, () -> tokens.refuse("with", "an option of a materialized view"));
             skipDataClause();
             return new SchemaCommand.CreateMaterializedView(view, ifNotExists);
         }

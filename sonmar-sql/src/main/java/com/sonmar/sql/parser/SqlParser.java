@@ -1,10 +1,10 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.sql.statement.AccountStatement;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
@@ -80,6 +80,28 @@ public final class SqlParser {
 
     public static DataType parseType(String text) {
         return new TypeParser(new SqlParser(text).tokens).parseType();
+    }
+
+    /** Returns the text of each statement, on one line and without comments. {@code masksStrings} replaces each string literal. */
+    public static List<String> formatStatements(String text, boolean masksStrings) {
+        List<String> statements = new ArrayList<>();
+        StringBuilder statement = new StringBuilder();
+        int previousEnd = 0;
+        for (Token token : new Lexer(text).readTokens()) {
+            if (token.kind() != Token.Kind.END && !token.matches(";")) {
+                statement
+                        .append(token.start() > previousEnd && !statement.isEmpty() ? " " : "")
+                        .append(
+                                masksStrings && token.kind() == Token.Kind.STRING
+                                        ? "'...'"
+                                        : text.substring(token.start(), token.end()));
+            } else if (!statement.isEmpty()) {
+                statements.add(statement.toString());
+                statement.setLength(0);
+            }
+            previousEnd = token.end();
+        }
+        return statements;
     }
 
     private List<Statement> parseStatements() {

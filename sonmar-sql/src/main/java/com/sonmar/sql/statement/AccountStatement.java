@@ -1,11 +1,12 @@
 package com.sonmar.sql.statement;
+
 import com.sonmar.common.security.AccessOption;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.security.RoleFlag;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A statement about roles, privileges, owners or row policies. A name of a role may be {@link #CURRENT_USER} or {@link #SESSION_USER}. */
 public sealed interface AccountStatement {
@@ -35,15 +36,21 @@ public sealed interface AccountStatement {
     record AlterRole(String name, RoleOptions options) implements RoleStatement {}
 
     /** A null {@code value} resets the setting, and a null {@code setting} all of them. */
-    record SetRoleSetting(String name, @Nullable String setting, @Nullable String value) implements RoleStatement {}
+    record SetRoleSetting(
+            String name, @Nullable String setting, @Nullable String value) implements RoleStatement {}
 
     record DropRole(List<String> names, boolean ifExists) implements RoleStatement {}
 
     /** A REVOKE with {@code adminOption} removes only that option. */
-    record ChangeMembership(boolean isGrant, List<String> roleNames, List<String> memberNames, boolean adminOption) implements RoleStatement {}
+    record ChangeMembership(boolean isGrant, List<String> roleNames, List<String> memberNames, boolean adminOption)
+            implements RoleStatement {}
 
     /** An option that the statement does not mention is null, or not in {@code flags}. {@code password} is empty for PASSWORD NULL. */
-    record RoleOptions(@Nullable String password, @Nullable Boolean superuser, Map<RoleFlag, Boolean> flags, @Nullable Integer connectionLimit) {
+    record RoleOptions(
+            @Nullable String password,
+            @Nullable Boolean superuser,
+            Map<RoleFlag, Boolean> flags,
+            @Nullable Integer connectionLimit) {
         @Override
         public String toString() {
             return "RoleOptions[superuser=" + superuser + ", flags=" + flags + "]";
@@ -51,7 +58,12 @@ public sealed interface AccountStatement {
     }
 
     /** GRANT or REVOKE of {@code privileges}, and of READ on the columns {@code columnNames}. */
-    record ChangeGrants(boolean isGrant, Set<Privilege> privileges, List<String> columnNames, GrantTarget target, List<String> roleNames)
+    record ChangeGrants(
+            boolean isGrant,
+            Set<Privilege> privileges,
+            List<String> columnNames,
+            GrantTarget target,
+            List<String> roleNames)
             implements AccountStatement {
         @Override
         public String getTag() {
@@ -78,7 +90,8 @@ public sealed interface AccountStatement {
     }
 
     /** A change that only the owner of the table or view {@code relationName} may make. */
-    record ChangeRelation(String tag, String relationName, boolean ifExists, RelationAction action) implements AccountStatement {
+    record ChangeRelation(String tag, String relationName, boolean ifExists, RelationAction action)
+            implements AccountStatement {
         @Override
         public String getTag() {
             return tag;
@@ -91,10 +104,14 @@ public sealed interface AccountStatement {
 
     record SetOptions(Map<AccessOption, Boolean> options) implements RelationAction {}
 
-    record CreatePolicy(String name, boolean permissive, boolean selectOnly, List<String> roleNames, String sql) implements RelationAction {}
+    record CreatePolicy(String name, boolean permissive, boolean selectOnly, List<String> roleNames, String sql)
+            implements RelationAction {}
 
     /** The parts that are null stay as they are. */
-    record AlterPolicy(String name, @Nullable List<String> roleNames, @Nullable String sql) implements RelationAction {}
+    record AlterPolicy(
+            String name,
+            @Nullable List<String> roleNames,
+            @Nullable String sql) implements RelationAction {}
 
     record DropPolicy(String name) implements RelationAction {}
 }

@@ -1,8 +1,9 @@
 package com.sonmar.sql.statement;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import com.sonmar.common.security.RowPolicy;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one role reads of a table or view. Roles with equal values share their plans.
@@ -13,7 +14,12 @@ import java.util.Set;
  * @param sourceReaderId the role with whose rights a view reads its sources
  * @param isBarrier whether a view has the option {@code security_barrier}
  */
-public record ReadAccess(@Nullable Set<Integer> columnIds, @Nullable List<RowPolicy> policies, boolean rejectsPolicies, long sourceReaderId, boolean isBarrier) {
+public record ReadAccess(
+        @Nullable Set<Integer> columnIds,
+        @Nullable List<RowPolicy> policies,
+        boolean rejectsPolicies,
+        long sourceReaderId,
+        boolean isBarrier) {
     /** In place of a role's ID, it stands for the role that runs the statement. */
     public static final long CURRENT_USER_ID = -1;
 

@@ -1,11 +1,11 @@
 package com.sonmar.sql.statement;
 
 import com.sonmar.common.security.AccessOption;
-import java.util.Map;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.Option;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog and is checked against the version that it changes. */

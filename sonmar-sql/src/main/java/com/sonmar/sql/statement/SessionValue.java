@@ -1,9 +1,15 @@
 package com.sonmar.sql.statement;
+
 import com.sonmar.execution.plan.PlanNode;
 
 /** A value that the session supplies on each execution. */
 public sealed interface SessionValue
-        permits SessionValue.BackendProcessId, SessionValue.UserName, SessionValue.SessionUserName, SessionValue.PolicySubquery, SessionValue.WriteNonce, CatalogMap {
+        permits SessionValue.BackendProcessId,
+                SessionValue.UserName,
+                SessionValue.SessionUserName,
+                SessionValue.PolicySubquery,
+                SessionValue.WriteNonce,
+                CatalogMap {
     /** {@code pg_backend_pid()}, as an integer. */
     record BackendProcessId() implements SessionValue {}
 

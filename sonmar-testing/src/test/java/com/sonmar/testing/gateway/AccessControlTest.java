@@ -1,29 +1,30 @@
 package com.sonmar.testing.gateway;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Base64;
-import java.time.Duration;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.List;
-import com.sonmar.testing.operations.OutsidePrograms;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import com.sonmar.testing.SqlClient;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import com.sonmar.testing.TestCluster;
-import java.sql.SQLException;
-import java.sql.PreparedStatement;
-import java.net.URI;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.TestMethodOrder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
+
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import com.sonmar.testing.operations.OutsidePrograms;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Roles, owners, grants and row policies. What PostgreSQL also has is compared with it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -43,8 +44,16 @@ class AccessControlTest {
     @Order(2)
     @OutsidePrograms.Required
     void listsAccessInPsql(@TempDir Path directory) throws Exception {
-        List<String> commands = List.of("\\du (ann|bob|hr|analysts|readers)", "\\dp (wages|totals|drafts|own_sales)", "\\ddp", "\\drds ann", "\\dt", "\\dv", "\\d notes");
-        assertThat(SERVERS.compareWithPsql(directory, commands)).contains("{analysts}", "bob=arwdDxt/ann", "readers=r/sonmar", "statement_timeout=5min");
+        List<String> commands = List.of(
+                "\\du (ann|bob|hr|analysts|readers)",
+                "\\dp (wages|totals|drafts|own_sales)",
+                "\\ddp",
+                "\\drds ann",
+                "\\dt",
+                "\\dv",
+                "\\d notes");
+        assertThat(SERVERS.compareWithPsql(directory, commands))
+                .contains("{analysts}", "bob=arwdDxt/ann", "readers=r/sonmar", "statement_timeout=5min");
     }
 
     @Test
@@ -64,7 +73,8 @@ class AccessControlTest {
 
     @Test
     void keepsPanelsIncrementalAndApartUnderAPolicy() throws Exception {
-        String panel = "SELECT sum(code::integer) FROM visits WHERE at > now() - interval '1 hour' AND code::integer > 0";
+        String panel =
+                "SELECT sum(code::integer) FROM visits WHERE at > now() - interval '1 hour' AND code::integer > 0";
         try (SqlClient admin = openClient("sonmar")) {
             admin.execute("""
                     CREATE TABLE visits (at timestamptz NOT NULL, store integer, code text) WITH (time_column = 'at');
@@ -75,7 +85,8 @@ class AccessControlTest {
                     GRANT SELECT ON managers TO north, south;
                     ALTER TABLE visits ENABLE ROW LEVEL SECURITY;
                     CREATE POLICY own ON visits USING (store IN (SELECT store FROM managers WHERE name = current_user))""");
-            try (SqlClient north = openClient("north"); SqlClient south = openClient("south");
+            try (SqlClient north = openClient("north");
+                    SqlClient south = openClient("south");
                     PreparedStatement prepared = north.connection().prepareStatement(panel)) {
                 AtomicInteger roundCount = new AtomicInteger();
                 await().atMost(Duration.ofMinutes(2)).until(() -> {
@@ -83,19 +94,27 @@ class AccessControlTest {
                     admin.execute("INSERT INTO visits VALUES (now(), 1, '1'), (now(), 2, '100'), (now(), 3, 'secret')");
                     assertThat(TestCluster.readRows(prepared.executeQuery())).containsExactly(List.of("" + round));
                     assertThat(south.queryValue(panel)).isEqualTo("" + 100 * round);
-                    return round > 10 && north.queryRows("EXPLAIN ANALYZE " + panel).toString().contains("Cache: used");
+                    return round > 10
+                            && north.queryRows("EXPLAIN ANALYZE " + panel)
+                                    .toString()
+                                    .contains("Cache: used");
                 });
                 north.queryValue(panel);
                 String rerun = "/*+ cut('" + north.queryValue("SHOW sonmar.last_cut") + "') */ " + panel;
                 admin.execute("TRUNCATE managers; INSERT INTO managers VALUES ('north', 2)");
-                assertThat(TestCluster.readRows(prepared.executeQuery())).containsExactly(List.of("" + 100 * roundCount.get()));
+                assertThat(TestCluster.readRows(prepared.executeQuery()))
+                        .containsExactly(List.of("" + 100 * roundCount.get()));
                 assertThat(north.queryValue(rerun)).isEqualTo("" + 100 * roundCount.get());
                 north.assertFails("0A000", "INSERT INTO visits VALUES (now(), 3, '1')");
                 north.assertFails("0A000", "COPY visits FROM STDIN");
-                assertThat(sendAs("north", "/iceberg/v1/namespaces/public/tables/visits")).isEqualTo(403);
-                admin.assertFails("0A000", "CREATE POLICY other ON visits USING (EXISTS (SELECT FROM managers m WHERE m.store = visits.store))");
+                assertThat(sendAs("north", "/iceberg/v1/namespaces/public/tables/visits"))
+                        .isEqualTo(403);
+                admin.assertFails(
+                        "0A000",
+                        "CREATE POLICY other ON visits USING (EXISTS (SELECT FROM managers m WHERE m.store = visits.store))");
                 admin.execute("DROP POLICY own ON visits; DROP TABLE visits");
-                assertThat(north.queryRows(rerun.replace("sum(code::integer)", "count(*)"))).containsExactly(List.of("0"));
+                assertThat(north.queryRows(rerun.replace("sum(code::integer)", "count(*)")))
+                        .containsExactly(List.of("0"));
             }
         }
     }
@@ -107,12 +126,14 @@ class AccessControlTest {
                     CREATE USER lee; CREATE TABLE bonuses AS SELECT n FROM generate_series(1, 3) n;
                     CREATE VIEW inner_bonuses AS TABLE bonuses; CREATE VIEW outer_bonuses AS TABLE inner_bonuses""");
             String hint = "/*+ cut('" + admin.queryValue("SELECT sonmar.current_cut()") + "') */ ";
-            admin.execute("CREATE OR REPLACE VIEW inner_bonuses AS SELECT n FROM bonuses WHERE n = 1; GRANT SELECT ON outer_bonuses TO lee");
+            admin.execute(
+                    "CREATE OR REPLACE VIEW inner_bonuses AS SELECT n FROM bonuses WHERE n = 1; GRANT SELECT ON outer_bonuses TO lee");
             try (SqlClient lee = openClient("lee")) {
                 assertThat(lee.queryValue("SELECT count(*) FROM outer_bonuses")).isEqualTo("1");
                 lee.assertFails(DENIED, hint + "SELECT count(*) FROM outer_bonuses");
                 admin.execute("GRANT SELECT ON bonuses TO lee");
-                assertThat(lee.queryValue(hint + "SELECT count(*) FROM inner_bonuses")).isEqualTo("3");
+                assertThat(lee.queryValue(hint + "SELECT count(*) FROM inner_bonuses"))
+                        .isEqualTo("3");
             }
         }
     }
@@ -136,14 +157,21 @@ class AccessControlTest {
     }
 
     private static String findLoginError(String user) {
-        return catchThrowableOfType(SQLException.class, () -> openClient(user).close()).getSQLState();
+        return catchThrowableOfType(SQLException.class, () -> openClient(user).close())
+                .getSQLState();
     }
 
     private static int sendAs(String user, String path) throws Exception {
-        URI uri = URI.create("http://127.0.0.1:" + (URI.create(SERVERS.getSonmarUrl()).getPort() + 1) + path);
+        URI uri = URI.create(
+                "http://127.0.0.1:" + (URI.create(SERVERS.getSonmarUrl()).getPort() + 1) + path);
         String credentials = Base64.getEncoder().encodeToString((user + ":").getBytes(StandardCharsets.UTF_8));
         try (HttpClient client = HttpClient.newHttpClient()) {
-            return client.send(HttpRequest.newBuilder(uri).header("Authorization", "Basic " + credentials).build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+            return client.send(
+                            HttpRequest.newBuilder(uri)
+                                    .header("Authorization", "Basic " + credentials)
+                                    .build(),
+                            HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
         }
     }
 }

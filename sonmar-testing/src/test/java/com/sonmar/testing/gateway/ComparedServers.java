@@ -2,21 +2,21 @@ package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import com.sonmar.testing.operations.OutsidePrograms;
-import java.nio.file.Path;
-import org.assertj.core.api.SoftAssertions;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import com.sonmar.testing.operations.OutsidePrograms;
 import com.sonmar.testsupport.PostgresOracle;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -73,8 +73,12 @@ final class ComparedServers implements BeforeAllCallback, AfterAllCallback {
         List<StatementOutcome> outcomes = runScript(getSonmarUrl(), lines);
         SoftAssertions softly = new SoftAssertions();
         for (int index = 0; index < lines.size(); index++) {
-            softly.assertThat(expectedOutcomes.get(index).state()).as(lines.get(index)).isNotEqualTo("42601");
-            softly.assertThat(outcomes.get(index)).as("line %d: %s", index + 1, lines.get(index)).isEqualTo(expectedOutcomes.get(index));
+            softly.assertThat(expectedOutcomes.get(index).state())
+                    .as(lines.get(index))
+                    .isNotEqualTo("42601");
+            softly.assertThat(outcomes.get(index))
+                    .as("line %d: %s", index + 1, lines.get(index))
+                    .isEqualTo(expectedOutcomes.get(index));
         }
         softly.assertAll();
     }
@@ -84,7 +88,12 @@ final class ComparedServers implements BeforeAllCallback, AfterAllCallback {
         Path script = Files.write(directory.resolve("commands.sql"), commands);
         return compareObservations(url -> {
             try (OutsidePrograms.Run run = OutsidePrograms.startProgram(
-                    directory, OutsidePrograms.findOnPath("psql").getPath(), "--no-psqlrc", "--file", script.toString(), url)) {
+                    directory,
+                    OutsidePrograms.findOnPath("psql").getPath(),
+                    "--no-psqlrc",
+                    "--file",
+                    script.toString(),
+                    url)) {
                 return run.waitForOutput();
             }
         });
