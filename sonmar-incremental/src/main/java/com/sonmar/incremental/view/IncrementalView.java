@@ -50,6 +50,7 @@ final class IncrementalView {
     private final CheckpointSchedule checkpoints = new CheckpointSchedule(System::nanoTime);
     private final StepQueue steps = new StepQueue();
     private final WaitingRefreshes waitingRefreshes = new WaitingRefreshes();
+    private final RefreshForecast forecast = new RefreshForecast();
     private volatile Version version;
     private volatile boolean hasState;
     private volatile long sizeInBytes;
@@ -98,6 +99,10 @@ final class IncrementalView {
 
     CheckpointSchedule getCheckpoints() {
         return checkpoints;
+    }
+
+    RefreshForecast getForecast() {
+        return forecast;
     }
 
     StepQueue.Step addStep(Version target) {

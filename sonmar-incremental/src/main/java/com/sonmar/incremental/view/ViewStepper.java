@@ -227,6 +227,7 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
     /** Makes {@code table}, with {@code delta}, the state of the locked {@code view}. The result has no batches. */
     CacheResult applyDelta(
             IncrementalView view, RetractableTable table, IncrementalView.Version target, CacheResult delta) {
+        view.getForecast().recordDelta(delta);
         CacheOutcome outcome = CacheOutcome.NOT_SUBTRACTABLE;
         try {
             if (!tryAddStates(view, table, delta.getAdded())) {

@@ -62,6 +62,7 @@ public final class Views {
     private final ViewStepper stepper;
     private final ViewStarter starter;
     private final StandbySteps standbySteps;
+    private final EarlySteps earlySteps;
     private final Cache<IncrementalView, CacheOutcome> rejections = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakKeys()
@@ -73,7 +74,7 @@ public final class Views {
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     /** {@code pool} is for everything but the states: deltas, copies and checkpoints. */
-    public Views(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, long maxStateBytes, Executor threads) {
+    public Views(CachePeers peers, TableSnapshots snapshots, Supplier<Positions> committedPositions, MemoryPool pool, long maxStateBytes, Executor threads) {
         this.peers = peers;
         this.snapshots = snapshots;
         this.threads = threads;
@@ -82,6 +83,7 @@ public final class Views {
         stepper = new ViewStepper(peers, snapshots, pool, maxStateBytes);
         standbySteps = new StandbySteps(stepper);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
+        earlySteps = new EarlySteps(stepper, starter, snapshots, committedPositions, threads);
     }
 
     /** The output is reserved in {@code memory}. A view whose start finds no memory is tried again by its next request. */
@@ -146,9 +148,15 @@ public final class Views {
         }
         boolean isRepeated =
                 view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE || demand.recordFirstExecution(target.plan());
+        long arrivalNanos = System.nanoTime();
         try (WaitingRefreshes.Entry _ =
                 view.hasState() ? null : view.getWaitingRefreshes().addRefresh(target)) {
-            return runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
+            CacheResult result =
+                    runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
+            if (result.hasOutput()) {
+                earlySteps.scheduleSteps(view, target, arrivalNanos);
+            }
+            return result;
         }
     }
 
