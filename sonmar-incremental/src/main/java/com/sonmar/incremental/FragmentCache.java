@@ -99,7 +99,13 @@ public final class FragmentCache implements AutoCloseable {
         scheduler = context.scheduler();
         snapshots = context.snapshots();
         stores = new SegmentStores(context, committedPositions);
-        views = new Views(peers, context.snapshots(), committedPositions, runningMemory, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
+        views = new Views(
+                peers,
+                context.snapshots(),
+                committedPositions,
+                runningMemory,
+                (long) (MAX_VIEW_FRACTION * budgetBytes),
+                threads);
         cubes = new Cubes(new CubeContext(
                 context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
         smallTables = new SmallTables(context, tails, (long) (SMALL_TABLE_FRACTION * budgetBytes));

@@ -34,6 +34,7 @@ public enum HeapLimit {
     RETAINED_LOG_ENTRIES(1.0 / 32),
     SUPERSEDED_ROWS(1.0 / 50),
     SEGMENT_INDEXES(1.0 / 32),
+    SEGMENT_ROLLUPS(1.0 / 24),
     TAIL_READS(1.0 / 4),
     OPEN_TAIL_CHUNKS(1.0 / 24),
     SAVED_VIEWS(1.0 / 128),

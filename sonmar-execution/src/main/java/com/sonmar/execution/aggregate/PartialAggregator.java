@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -184,19 +185,29 @@ public final class PartialAggregator {
         SharedArrays.runScoped(() -> {
             @Nullable InputValues[] longValues = new InputValues[inputs.size()];
             RowGroups groups = evaluateLongValues(rows, longValues).apply(table);
-            // count(*) is last, because a sum counts the rows as a side effect.
-            for (boolean hasArgument : new boolean[] {true, false}) {
-                for (int i = 0; i < inputs.size(); i++) {
-                    Input input = inputs.get(i);
-                    InputValues known = longValues[i];
-                    Accumulator accumulator = table.getAccumulator(i);
-                    if ((input.argument() != null) == hasArgument) {
-                        SharedArrays.runScoped(() ->
-                                (known != null ? known : new InputValues(input, rows)).addTo(accumulator, groups));
-                    }
+            addInputs(table::getAccumulator, groups, rows, longValues);
+        });
+    }
+
+    /** Adds {@code rows} to the accumulator of each aggregate. No argument can outgrow them. */
+    void addInputs(IntFunction<Accumulator> accumulators, RowGroups groups, Batch rows) {
+        addInputs(accumulators, groups, rows, new InputValues[inputs.size()]);
+    }
+
+    private void addInputs(
+            IntFunction<Accumulator> accumulators, RowGroups groups, Batch rows, @Nullable InputValues[] longValues) {
+        // count(*) is last, because a sum counts the rows as a side effect.
+        for (boolean hasArgument : new boolean[] {true, false}) {
+            for (int i = 0; i < inputs.size(); i++) {
+                Input input = inputs.get(i);
+                InputValues known = longValues[i];
+                Accumulator accumulator = accumulators.apply(i);
+                if ((input.argument() != null) == hasArgument) {
+                    SharedArrays.runScoped(
+                            () -> (known != null ? known : new InputValues(input, rows)).addTo(accumulator, groups));
                 }
             }
-        });
+        }
     }
 
     /** Computes all that may be too long before a table changes: the keys, and the long inputs for which {@code longValues} has room. */

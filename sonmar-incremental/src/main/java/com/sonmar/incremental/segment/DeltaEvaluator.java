@@ -1,12 +1,9 @@
 package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.fragment.Fragment;
-import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
-import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -19,24 +16,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** Runs the fragments of one delta request over a store's segments. They may have been planned for other definitions of its table. */
 final class DeltaEvaluator {
-    /** Opening a segment costs about as much as scanning this many rows. */
-    private static final int SEGMENT_COST = 1000;
-
-    private static final int TASK_COST = 1_000_000;
-
     /** A bound that has moved finds its rows resident through a minute without the object store. */
     private static final Duration MOVING_BOUND_LOOKAHEAD = Duration.ofSeconds(90);
 
     private final SegmentStore store;
     private final CacheRequest.Delta request;
-    private final MemoryBudget memory;
-    private final List<Pass> passes = new ArrayList<>();
-    private final List<FragmentExecutor> addingExecutors = new ArrayList<>();
-    private final List<FragmentExecutor> removingExecutors = new ArrayList<>();
+    private final DeltaScans scans;
 
     /** A fragment, with its scan columns as the store numbers them. */
     private record Input(Fragment fragment, ColumnTranslation translation, List<Integer> columns) {
@@ -47,19 +35,10 @@ final class DeltaEvaluator {
         }
     }
 
-    /** The scans of one executor. */
-    private record Pass(FragmentExecutor executor, List<Integer> columns, ScanPlan plan, List<Scan> scans) {}
-
-    private record Scan(SegmentRead read, int[] rowRanges) {
-        long getCost() {
-            return SEGMENT_COST + RowRanges.countRows(rowRanges);
-        }
-    }
-
     DeltaEvaluator(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
         this.store = store;
         this.request = request;
-        this.memory = memory;
+        scans = new DeltaScans(store.getSource().getContext().scheduler(), memory);
     }
 
     /** Returns whether the definition of the table in {@code store} has every column of {@code fragment}. */
@@ -77,7 +56,7 @@ final class DeltaEvaluator {
                 prefetchBeyond(removal.rows().times().unite(request.addedTimes()), input);
             }
         }
-        return miss.map(CacheResult::of).orElseGet(this::runScans);
+        return miss.map(CacheResult::of).orElseGet(scans::runScans);
     }
 
     private Optional<CacheOutcome> recordUse(Input input) {
@@ -156,73 +135,13 @@ final class DeltaEvaluator {
         if (reads.isEmpty()) {
             return;
         }
-        Fragment fragment = input.fragment;
-        ScanPlan plan = ScanPlan.create(fragment);
-        RowLookup lookup = new RowLookup(
-                new ScanBounds(input.translation.translateKeys(fragment.bounds().ranges())));
         BitSet excludedShards = StoreSource.complementShards(request.cut(), request.shards());
         excludedShards.or(store.getSource().getExcludedShards());
-        for (boolean isRemoval : List.of(false, true)) {
-            List<Scan> scans = new ArrayList<>();
-            for (SegmentRead read : reads) {
-                int[] rowRanges = read.isRemoval() == isRemoval ? lookup.findRowRanges(read.segment()) : new int[0];
-                if (rowRanges.length > 0) {
-                    scans.add(new Scan(read.excludeShards(excludedShards), rowRanges));
-                }
-            }
-            if (!scans.isEmpty()) {
-                FragmentExecutor executor =
-                        new FragmentExecutor(plan.remainingStages(), fragment.output(), fragment.context(), memory);
-                (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);
-                passes.add(new Pass(executor, input.columns, plan, scans));
-            }
+        if (!excludedShards.isEmpty()) {
+            reads.replaceAll(read -> read.excludeShards(excludedShards));
         }
-    }
-
-    private CacheResult runScans() {
-        List<Supplier<Long>> tasks = new ArrayList<>();
-        long cost = 0;
-        for (Pass pass : passes) {
-            Batching.divideByWeight(pass.scans, Scan::getCost, TASK_COST)
-                    .forEach(part -> tasks.add(() -> scanRows(pass, part)));
-            cost += pass.scans.stream().mapToLong(Scan::getCost).sum();
-        }
-        List<Long> rowCounts = getScheduler().runTasks(cost, tasks);
-        // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.
-        try (MemoryBudget outputs = memory.createCopyBudget()) {
-            return CacheResult.ofDelta(
-                    CacheOutcome.REFRESHED,
-                    rowCounts.stream().mapToLong(Long::longValue).sum(),
-                    finishAll(addingExecutors, outputs),
-                    finishAll(removingExecutors, outputs));
-        }
-    }
-
-    private long scanRows(Pass pass, List<Scan> part) {
-        long[] rowCount = {0};
-        WideStepPermits.PROCESS.runStep(() -> getScheduler()
-                .borrowBuffers(buffers -> pass.executor.borrowSink(sink -> {
-                    SegmentScanner scanner = new SegmentScanner(
-                            pass.columns, pass.plan, getScheduler().getIndexes(), buffers, sink);
-                    part.forEach(scan -> scanner.scanRows(scan.read, scan.rowRanges));
-                    rowCount[0] = scanner.finishScan();
-                })));
-        return rowCount[0];
-    }
-
-    private RowScheduler getScheduler() {
-        return store.getSource().getContext().scheduler();
-    }
-
-    private static List<Batch> finishAll(List<FragmentExecutor> executors, MemoryBudget outputs) {
-        MemoryBudget.Reservation reservation = outputs.createReservation();
-        List<Batch> batches = new ArrayList<>();
-        for (FragmentExecutor executor : executors) {
-            executor.finish(Runnable::run).forEach(batch -> {
-                reservation.grow(batch.getSizeInBytes());
-                batches.add(batch);
-            });
-        }
-        return batches;
+        ScanBounds bounds = new ScanBounds(
+                input.translation.translateKeys(input.fragment.bounds().ranges()));
+        scans.addReads(input.fragment, input.columns, bounds, reads, isInverted);
     }
 }

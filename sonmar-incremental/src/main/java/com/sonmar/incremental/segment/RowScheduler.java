@@ -50,6 +50,7 @@ public final class RowScheduler implements AutoCloseable {
     private final AtomicLong nextSequence = new AtomicLong();
     private final Deque<SegmentScanner.Buffers> idleBuffers = new ConcurrentLinkedDeque<>();
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
+    private final SegmentRollups rollups = new SegmentRollups(HeapLimit.SEGMENT_ROLLUPS.getBytes());
 
     public RowScheduler() {
         foreground = createPool("view-", Thread.NORM_PRIORITY);
@@ -78,6 +79,10 @@ public final class RowScheduler implements AutoCloseable {
                 Objects.requireNonNullElseGet(idleBuffers.pollFirst(), SegmentScanner.Buffers::create);
         scan.accept(buffers);
         idleBuffers.addFirst(buffers);
+    }
+
+    SegmentRollups getRollups() {
+        return rollups;
     }
 
     ColumnIndexes getIndexes() {

@@ -66,6 +66,10 @@ record SegmentRead(
         }
     }
 
+    boolean isWholeSegment() {
+        return window == null && excludedShards == null && times.encloses(segment.minTime(), segment.maxTime());
+    }
+
     /** Returns null if all of the segment's rows are within the times. */
     @Nullable
     TimeRanges findTimeFilter() {

@@ -63,8 +63,8 @@ final class EarlySteps {
                 refresh.predictPlan(elapsedNanos),
                 cut.withPositions(committedPositions.get().max(cut.positions())));
         // A window that has moved by more than half of its length is computed again.
-        boolean startsOver = !WindowShift.between(view.getVersion().plan(), target.plan())
-                .isCheaperThanRestart();
+        boolean startsOver =
+                !WindowShift.between(view.getVersion().plan(), target.plan()).isCheaperThanRestart();
         return view.hasState()
                 && view.getForecast().isLast(refresh)
                 && (stepper.stepView(view, target, startsOver).hasOutput()

@@ -74,7 +74,13 @@ public final class Views {
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     /** {@code pool} is for everything but the states: deltas, copies and checkpoints. */
-    public Views(CachePeers peers, TableSnapshots snapshots, Supplier<Positions> committedPositions, MemoryPool pool, long maxStateBytes, Executor threads) {
+    public Views(
+            CachePeers peers,
+            TableSnapshots snapshots,
+            Supplier<Positions> committedPositions,
+            MemoryPool pool,
+            long maxStateBytes,
+            Executor threads) {
         this.peers = peers;
         this.snapshots = snapshots;
         this.threads = threads;

@@ -114,6 +114,9 @@ abstract class StoreFixture {
 
     void checkQuery(String sql, Positions positions, Function<CacheRequest.Delta, CacheResult> evaluator) {
         tables.checkQuery(sql, NOW, positions, (cut, fragment) -> {
+            if (!fragment.table().name().equals("orders")) {
+                return tables.scanTable(cut, fragment);
+            }
             ViewPlan plan = ViewPlan.create(fragment).orElseThrow();
             CacheResult delta = evaluator.apply(createDelta(cut, plan));
             assertThat(delta.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);

@@ -35,7 +35,8 @@ class IdleViewTest {
             throws IOException {
         try (TableFixture tables = new TableFixture(directory, 1 << 28);
                 LocalWorker worker = new LocalWorker(tables)) {
-            Views views = new Views(worker, tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            Views views =
+                    new Views(worker, tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
             tables.appendRows("events", drawRows(1), _ -> false);
             checkRefresh(tables, views);
             checkRefresh(tables, views);

@@ -53,7 +53,8 @@ class SharedViewTest {
         try (TableFixture tables = new TableFixture(directory, 1 << 28);
                 LocalWorker worker = new LocalWorker(tables);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Views views = new Views(holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            Views views = new Views(
+                    holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
             upsertRows(tables);
             checkRefresh(tables, views, NOW, tables.getPositions());
             callCount.set(0);
@@ -83,7 +84,8 @@ class SharedViewTest {
         try (TableFixture tables = new TableFixture(directory, 1 << 28);
                 LocalWorker worker = new LocalWorker(tables);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            Views views = new Views(holdDeltas(worker), tables.getContext().snapshots(), pool, 1 << 20, _ -> {});
+            Views views = new Views(
+                    holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
             upsertRows(tables);
             Positions positions = tables.getPositions();
             release = new CompletableFuture<>();

@@ -159,7 +159,13 @@ class ViewMemoryTest implements CachePeers {
     }
 
     private Views createViews() {
-        return new Views(this, tables.getContext().snapshots(), tables::getPositions, pool, MAX_STATE_BYTES, backgroundTasks::add);
+        return new Views(
+                this,
+                tables.getContext().snapshots(),
+                tables::getPositions,
+                pool,
+                MAX_STATE_BYTES,
+                backgroundTasks::add);
     }
 
     private void fillPool() {

@@ -1,0 +1,169 @@
+package com.sonmar.incremental.segment;
+
+import com.google.common.base.Suppliers;
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.WideStepPermits;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates reads of segments into the states that a delta adds and those that it removes. Used by one thread. */
+final class DeltaScans {
+    /** Opening a segment costs about as much as scanning this many rows. */
+    private static final int SEGMENT_COST = 1000;
+
+    private static final int TASK_COST = 1_000_000;
+
+    private final RowScheduler scheduler;
+    private final MemoryBudget memory;
+    private final List<Pass> passes = new ArrayList<>();
+
+    /** The scans of one fragment whose rows have the same sign. {@code cells} is null if no scan has a rollup. */
+    private record Pass(
+            boolean isRemoval,
+            List<Integer> columns,
+            ScanPlan plan,
+            FragmentExecutor executor,
+            @Nullable CellPass cells,
+            List<Scan> scans) {}
+
+    private record CellPass(RollupPlan plan, FragmentExecutor executor) {}
+
+    private record Scan(
+            SegmentRead read, int[] rowRanges, @Nullable SegmentRollup rollup, long cost) {}
+
+    DeltaScans(RowScheduler scheduler, MemoryBudget memory) {
+        this.scheduler = scheduler;
+        this.memory = memory;
+    }
+
+    /**
+     * @param columns the store's number of each column of {@code fragment}
+     * @param bounds those of {@code fragment}, by the store's numbers
+     * @param isInverted whether the reads' removed rows are added, and their added rows removed
+     */
+    void addReads(
+            Fragment fragment, List<Integer> columns, ScanBounds bounds, List<SegmentRead> reads, boolean isInverted) {
+        ScanPlan plan = ScanPlan.create(fragment);
+        RowLookup lookup = new RowLookup(bounds);
+        long tableId = fragment.table().id();
+        Supplier<@Nullable RollupPlan> rollupPlan =
+                Suppliers.memoize(() -> scheduler.getRollups().planFragment(fragment, columns));
+        for (boolean isRemoval : List.of(false, true)) {
+            List<Scan> scans = new ArrayList<>();
+            boolean hasRollup = false;
+            for (SegmentRead read : reads) {
+                int[] rowRanges = read.isRemoval() == isRemoval ? lookup.findRowRanges(read.segment()) : new int[0];
+                if (rowRanges.length > 0) {
+                    scans.add(planScan(tableId, read, rowRanges, rollupPlan));
+                    hasRollup |= scans.getLast().rollup != null;
+                }
+            }
+            if (!scans.isEmpty()) {
+                CellPass cells = hasRollup && rollupPlan.get() instanceof RollupPlan cellPlan
+                        ? new CellPass(
+                                cellPlan,
+                                new FragmentExecutor(cellPlan.stages(), cellPlan.output(), fragment.context(), memory))
+                        : null;
+                FragmentExecutor executor =
+                        new FragmentExecutor(plan.remainingStages(), fragment.output(), fragment.context(), memory);
+                passes.add(new Pass(isRemoval != isInverted, columns, plan, executor, cells, scans));
+            }
+        }
+    }
+
+    CacheResult runScans() {
+        List<Supplier<Long>> tasks = new ArrayList<>();
+        long cost = 0;
+        for (Pass pass : passes) {
+            Batching.divideByWeight(pass.scans, Scan::cost, TASK_COST)
+                    .forEach(part -> tasks.add(() -> runTask(pass, part)));
+            for (Scan scan : pass.scans) {
+                cost += scan.cost;
+            }
+        }
+        List<Long> rowCounts = scheduler.runTasks(cost, tasks);
+        // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.
+        try (MemoryBudget outputs = memory.createCopyBudget()) {
+            return CacheResult.ofDelta(
+                    CacheOutcome.REFRESHED,
+                    rowCounts.stream().mapToLong(Long::longValue).sum(),
+                    finishPasses(false, outputs),
+                    finishPasses(true, outputs));
+        }
+    }
+
+    private Scan planScan(long tableId, SegmentRead read, int[] rowRanges, Supplier<@Nullable RollupPlan> rollupPlan) {
+        int rowCount = RowRanges.countRows(rowRanges);
+        Segment segment = read.segment();
+        if (rowCount >= SegmentRollups.MIN_ROW_COUNT
+                && read.isWholeSegment()
+                && rollupPlan.get() instanceof RollupPlan plan
+                && scheduler.getRollups().chooseRollup(tableId, segment, plan, rowCount)
+                        instanceof SegmentRollup rollup) {
+            long cost = rollup.hasMeasures(plan.measures())
+                    ? (long) rollup.estimateCellCount() * plan.cellCost()
+                    : segment.rowCount();
+            return new Scan(read, rowRanges, rollup, SEGMENT_COST + cost);
+        }
+        return new Scan(read, rowRanges, null, SEGMENT_COST + rowCount);
+    }
+
+    /** Returns the number of rows and cells that the executors have received. */
+    private long runTask(Pass pass, List<Scan> scans) {
+        long[] rowCount = {0};
+        WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.executor.borrowSink(sink -> {
+            SegmentScanner scanner = new SegmentScanner(pass.columns, pass.plan, scheduler.getIndexes(), buffers, sink);
+            for (Scan scan : scans) {
+                int cellCount = scanCells(pass, scan, buffers.pool());
+                if (cellCount == 0) {
+                    scanner.scanRows(scan.read, scan.rowRanges);
+                }
+                rowCount[0] += cellCount;
+            }
+            rowCount[0] += scanner.finishScan();
+        })));
+        return rowCount[0];
+    }
+
+    /** Returns 0 if the rows must be scanned instead. */
+    private int scanCells(Pass pass, Scan scan, ArrayPool pool) {
+        if (scan.rollup == null || pass.cells == null) {
+            return 0;
+        }
+        SegmentRollup rollup = scan.rollup;
+        RollupPlan plan = pass.cells.plan;
+        scheduler.getRollups().computeMeasures(scan.read.segment(), rollup, plan, pool);
+        int[] cellCount = {0};
+        pass.cells.executor.borrowSink(sink -> cellCount[0] = rollup.scanCells(scan.read.segment(), plan, sink));
+        return cellCount[0];
+    }
+
+    private List<Batch> finishPasses(boolean isRemoval, MemoryBudget outputs) {
+        MemoryBudget.Reservation reservation = outputs.createReservation();
+        List<Batch> batches = new ArrayList<>();
+        Consumer<FragmentExecutor> finisher =
+                executor -> executor.finish(Runnable::run).forEach(batch -> {
+                    reservation.grow(batch.getSizeInBytes());
+                    batches.add(batch);
+                });
+        for (Pass pass : passes) {
+            if (pass.isRemoval == isRemoval) {
+                finisher.accept(pass.executor);
+                if (pass.cells != null) {
+                    finisher.accept(pass.cells.executor);
+                }
+            }
+        }
+        return batches;
+    }
+}
