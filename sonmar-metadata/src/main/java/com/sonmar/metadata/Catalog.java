@@ -10,6 +10,7 @@ import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.DeclaredSummary;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -224,6 +225,16 @@ public final class Catalog {
     public Schema getSchemaOf(String relationName) {
         int end = relationName.indexOf('.');
         return end < 0 ? Schema.PUBLIC : schemasByName.getOrDefault(relationName.substring(0, end), Schema.PUBLIC);
+    }
+
+    /** Returns the schema and the own name of the relation that is stored as {@code relationName}. */
+    public RelationName splitName(String relationName) {
+        Schema schema = getSchemaOf(relationName);
+        return new RelationName(
+                schema.name(),
+                schema.equals(Schema.PUBLIC)
+                        ? relationName
+                        : relationName.substring(schema.name().length() + 1));
     }
 
     /** Returns the names of the tables and then of the views in {@code schema}. */

@@ -31,7 +31,7 @@ public final class Planner {
             SELECT a, count(*) FROM generate_series(1, 2) a, (SELECT 1 AS b UNION ALL SELECT 2) t
             WHERE a = b AND b > 1 GROUP BY 1 HAVING a > 1 ORDER BY 2 LIMIT 1""";
 
-    /** {@code accesses} is empty for a shape's first plan, and distinguishes those of roles with other privileges or policies. */
+    /** {@code accesses} is empty for a shape's first plan, and distinguishes those of sessions with other privileges, policies or search paths. */
     private record CacheKey(String shape, List<DataType> parameterTypes, List<Object> accesses) {}
 
     private record CacheEntry(BoundStatement template, RecordingLookup.UsedRelations relations) {}

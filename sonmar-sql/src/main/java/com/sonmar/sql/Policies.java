@@ -1,9 +1,12 @@
 package com.sonmar.sql;
 
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
 import com.sonmar.sql.binder.StatementBinder;
 import com.sonmar.sql.statement.TableLookup;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Defines the conditions of row policies. */
 public final class Policies {
@@ -13,9 +16,10 @@ public final class Policies {
     public static RowPolicy.Condition defineCondition(
             TableDefinition table, String sql, String timeZone, TableLookup tables) {
         RecordingLookup lookup = new RecordingLookup(tables);
-        lookup.findTable(table.name());
-        checkCondition(table, new RowPolicy.Condition(sql, table.name(), lookup.getSources(), timeZone), lookup);
-        return new RowPolicy.Condition(sql, table.name(), lookup.getSources(), timeZone);
+        String tableName = tables.splitName(table.name()).name();
+        Map<Integer, String> columnNames = table.columns().stream().collect(Collectors.toMap(Column::id, Column::name));
+        checkCondition(table, new RowPolicy.Condition(sql, tableName, columnNames, Map.of(), timeZone), lookup);
+        return new RowPolicy.Condition(sql, tableName, columnNames, lookup.getSources(), timeZone);
     }
 
     /** Throws unless {@code condition} binds with {@code tables}. */

@@ -3,6 +3,7 @@ package com.sonmar.sql;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.TableLookup;
@@ -20,6 +21,8 @@ final class RecordingLookup implements TableLookup {
     private final List<Resolution> resolutions = new ArrayList<>();
     private final Map<String, Source> sourcesByName = new HashMap<>();
 
+    private final Map<RelationName, String> storedNames = new HashMap<>();
+
     private record Resolution(Function<TableLookup, Optional<?>> request, Object relation) {}
 
     /** What a cached plan depends on. */
@@ -30,10 +33,11 @@ final class RecordingLookup implements TableLookup {
             this.resolutions = resolutions;
         }
 
-        /** Returns what the role of {@code current} reads of these relations, or nothing if that is what was recorded. */
+        /** Returns what the names denote in {@code current} and what its role reads of them, or nothing if that is what was recorded. */
         Optional<List<Object>> findOtherAccesses(TableLookup current) {
             List<Resolution> accesses = resolutions.stream()
-                    .filter(resolution -> resolution.relation() instanceof ReadAccess)
+                    .filter(resolution ->
+                            resolution.relation() instanceof ReadAccess || resolution.relation() instanceof String)
                     .toList();
             return new UsedRelations(accesses).areUnchanged(current)
                     ? Optional.empty()
@@ -56,6 +60,19 @@ final class RecordingLookup implements TableLookup {
 
     RecordingLookup(TableLookup lookup) {
         this.lookup = lookup;
+    }
+
+    @Override
+    public String resolveName(RelationName name) {
+        return storedNames.computeIfAbsent(
+                name,
+                _ -> recordRequest(tables -> Optional.of(tables.resolveName(name)))
+                        .orElseThrow());
+    }
+
+    @Override
+    public RelationName splitName(String storedName) {
+        return lookup.splitName(storedName);
     }
 
     @Override
@@ -99,7 +116,10 @@ final class RecordingLookup implements TableLookup {
 
     /** Returns the relations that the statement's own text names. */
     Map<String, Source> getSources() {
-        return Map.copyOf(sourcesByName);
+        return storedNames.entrySet().stream()
+                .filter(names -> sourcesByName.containsKey(names.getValue()))
+                .collect(Collectors.toUnmodifiableMap(
+                        names -> names.getKey().encode(), names -> sourcesByName.get(names.getValue())));
     }
 
     private <T> Optional<T> recordRequest(Function<TableLookup, Optional<T>> request) {

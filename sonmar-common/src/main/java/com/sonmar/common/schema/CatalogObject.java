@@ -22,7 +22,7 @@ public sealed interface CatalogObject {
     /**
      * A view. Its text is bound through {@code sources}, so renaming or adding a column changes only the value of a whole row.
      *
-     * @param sources the relation that each name in {@code sql} denoted when the view was defined; system relations are
+     * @param sources the relation that each encoded {@link RelationName} in {@code sql} denoted when the view was defined; system relations are
      *     left out
      * @param timeZone the zone of the text's {@code timestamptz} literals; null in a view of a version that did not record it
      * @param summary null unless the view is materialized
@@ -82,6 +82,9 @@ public sealed interface CatalogObject {
 
     /** A schema, whose ID is the key of its grants. The schema {@code public} is not stored. */
     record Schema(long id, String name, long ownerId) implements CatalogObject {
+        /** The key of the grants on the database, which allow creating schemas. */
+        public static final long DATABASE_ID = -2;
+
         public static final Schema PUBLIC = new Schema(0, "public", Account.ADMIN_ID);
     }
 

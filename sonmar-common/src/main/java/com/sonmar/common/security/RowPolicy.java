@@ -16,7 +16,13 @@ public record RowPolicy(String name, boolean permissive, boolean selectOnly, Set
     /**
      * The expression of USING, which is bound like the text of a view.
      *
-     * @param tableName the name by which {@code sql} refers to the policy's table, and its key in {@code sources}
+     * @param tableName the name by which {@code sql} refers to the policy's table
+     * @param columnNames the names by which it refers to that table's columns, by ID
      */
-    public record Condition(String sql, String tableName, Map<String, CatalogObject.Source> sources, String timeZone) {}
+    public record Condition(
+            String sql,
+            String tableName,
+            Map<Integer, String> columnNames,
+            Map<String, CatalogObject.Source> sources,
+            String timeZone) {}
 }

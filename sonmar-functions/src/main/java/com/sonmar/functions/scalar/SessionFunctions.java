@@ -35,7 +35,7 @@ final class SessionFunctions {
                 "session_user",
                 "current_role",
                 "user");
-        defineText(registry, "public", "current_schema");
+
         defineOfCut(registry, DataType.TEXT, site -> site.context().cutToken(), "sonmar.current_cut");
         defineOfCut(
                 registry,

@@ -10,6 +10,8 @@ import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.PublishedMetadata;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.PinnedCut;
@@ -18,6 +20,7 @@ import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.log.LogReader;
 import com.sonmar.log.TableLogReader;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -36,7 +39,7 @@ public record IcebergCatalog(
         SessionServices services, LogReader log, Archive archive, String objectPrefix, Settings settings) {
     static final String PATH_PREFIX = "/iceberg/";
     private static final int MAX_ROUND_COUNT = 10;
-    private static final String NAMESPACE = "public";
+
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
     private static final Pattern PARENT_PARAMETER = Pattern.compile("(?:^|&)parent=([^&]+)");
     private static final List<String> ENDPOINTS = List.of(
@@ -87,25 +90,43 @@ public record IcebergCatalog(
             putNamespaces(body.putArray("namespaces"), query);
         } else if (!path.matches()) {
             throw toNotFound(SqlState.UNDEFINED_OBJECT, "catalog path", rawPath);
-        } else if (!path.group(1).equals(NAMESPACE)) {
-            throw toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", path.group(1));
-        } else if (path.group(2) == null) {
-            body.putArray("namespace").add(NAMESPACE);
-            body.putObject("properties");
-        } else if (path.group(3) == null) {
-            putIdentifiers(body.putArray("identifiers"));
         } else {
-            putTable(body, user, URLDecoder.decode(path.group(3), StandardCharsets.UTF_8));
+            Catalog catalog = readFreshCatalog();
+            Schema schema = getSchema(catalog, URLDecoder.decode(path.group(1), StandardCharsets.UTF_8));
+            if (path.group(2) == null) {
+                body.putArray("namespace").add(schema.name());
+                body.putObject("properties");
+            } else if (path.group(3) == null) {
+                putIdentifiers(body.putArray("identifiers"), catalog, schema);
+            } else {
+                putTable(
+                        body,
+                        user,
+                        new RelationName(schema.name(), URLDecoder.decode(path.group(3), StandardCharsets.UTF_8))
+                                .toStoredName());
+            }
         }
         return body;
     }
 
-    private static void putNamespaces(ArrayNode namespaces, String query) {
+    private Catalog readFreshCatalog() {
+        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
+            return cut.getCatalog();
+        }
+    }
+
+    private static Schema getSchema(Catalog catalog, String name) {
+        return catalog.findSchema(name).orElseThrow(() -> toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", name));
+    }
+
+    private void putNamespaces(ArrayNode namespaces, String query) {
         Matcher parent = PARENT_PARAMETER.matcher(query);
-        if (!parent.find()) {
-            namespaces.addArray().add(NAMESPACE);
-        } else if (!parent.group(1).equals(NAMESPACE)) {
-            throw toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", parent.group(1));
+        if (parent.find()) {
+            getSchema(readFreshCatalog(), parent.group(1));
+        } else {
+            readFreshCatalog()
+                    .getSchemas()
+                    .forEach(schema -> namespaces.addArray().add(schema.name()));
         }
     }
 
@@ -123,17 +144,14 @@ public record IcebergCatalog(
                 .put("client.region", region);
     }
 
-    private void putIdentifiers(ArrayNode identifiers) {
-        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-            cut.getCatalog().getTables().stream()
-                    .map(table -> table.definition().name())
-                    .filter(name -> !StagingNames.isStagingName(name))
-                    .forEach(name -> identifiers
-                            .addObject()
-                            .put("name", name)
-                            .putArray("namespace")
-                            .add(NAMESPACE));
-        }
+    private static void putIdentifiers(ArrayNode identifiers, Catalog catalog, Schema schema) {
+        catalog.listRelationNames(schema).stream()
+                .filter(name -> catalog.findTable(name).isPresent() && !StagingNames.isStagingName(name))
+                .forEach(name -> identifiers
+                        .addObject()
+                        .put("name", catalog.splitName(name).name())
+                        .putArray("namespace")
+                        .add(schema.name()));
     }
 
     private void putTable(ObjectNode body, User user, String name) {

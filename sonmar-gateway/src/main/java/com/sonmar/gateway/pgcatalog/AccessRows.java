@@ -84,6 +84,8 @@ final class AccessRows {
         Catalog catalog = snapshot.context().getCatalog();
         Stream<Scope> scopes = catalog.getAccounts().stream()
                 .flatMap(account -> account.defaultGrants().stream())
+                .filter(grant -> grant.schemaId() == null
+                        || catalog.getSchemas().stream().map(Schema::id).anyMatch(grant.schemaId()::equals))
                 .map(grant -> new Scope(grant.creatorId(), grant.schemaId()))
                 .distinct();
         return Streams.mapWithIndex(

@@ -5,6 +5,7 @@ import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -49,7 +50,8 @@ final class CatalogMapBuilder {
                 streamClassNames()
                         .forEach(name -> putEntry(
                                 name.oid(),
-                                (name.isVisible() ? "" : name.schema() + ".") + quoteIdentifier(name.name())));
+                                (name.isVisible() ? "" : quoteIdentifier(name.schema()) + ".")
+                                        + quoteIdentifier(name.name())));
             case RELATION_SIZES -> putSizes();
             case SCHEMA_OIDS -> snapshot.mapSchemaOids().forEach(this::putEntry);
             case SCHEMA_NAMES -> snapshot.mapSchemaOids().forEach((name, oid) -> putEntry(oid, name));
@@ -73,7 +75,12 @@ final class CatalogMapBuilder {
                                 ObjectIds.forUser(grant.user().id()) + "/"
                                         + grant.relation().oid(),
                                 String.join(",", grant.privileges())));
-            case SUPERUSERS -> snapshot.streamUsers().forEach(user -> putEntry(user.name(), user.superuser()));
+            case SEARCH_PATH ->
+                putEntry(
+                        "names",
+                        snapshot.context().getSearchPath().schemaNames().stream()
+                                .filter(snapshot.mapSchemaOids()::containsKey)
+                                .collect(Collectors.joining("\n")));
             case MEMBERSHIPS -> snapshot.listPermissions().forEach(this::putMemberships);
             case SCHEMA_PRIVILEGES -> snapshot.listPermissions().forEach(this::putSchemaPrivileges);
             case COLUMN_PRIVILEGES -> {
@@ -98,20 +105,24 @@ final class CatalogMapBuilder {
     private Stream<ClassName> streamClassNames() {
         return Stream.concat(
                 snapshot.streamKeyedTables()
-                        .map(table -> new ClassName(table.getKeyOid(), table.schema(), table.getKeyName(), true)),
+                        .map(table ->
+                                new ClassName(table.getKeyOid(), table.schema(), table.getKeyName(), isVisible(table))),
                 snapshot.streamRelations()
                         .map(relation -> new ClassName(
                                 relation.oid(), relation.schema(), relation.name(), isVisible(relation))));
     }
 
     private boolean isVisible(CatalogRelation relation) {
-        return relation.schema()
-                .equals(
-                        snapshot.systemTables()
-                                        .findTable("pg_catalog." + relation.name())
-                                        .isPresent()
-                                ? "pg_catalog"
-                                : CatalogRelation.USER_SCHEMA);
+        if (snapshot.systemTables().findTable("pg_catalog." + relation.name()).isPresent()) {
+            return relation.schema().equals("pg_catalog");
+        }
+        return relation.access().relationId() > 0
+                && snapshot.context()
+                        .getSearchPath()
+                        .resolveName(
+                                new RelationName(null, relation.name()),
+                                snapshot.context().getCatalog())
+                        .equals(new RelationName(relation.schema(), relation.name()).toStoredName());
     }
 
     private void putMemberships(Permissions permissions) {
@@ -127,6 +138,7 @@ final class CatalogMapBuilder {
     }
 
     private void putSchemaPrivileges(Permissions permissions) {
+        putEntry(permissions.user().name() + "/database", permissions.canCreateSchemas());
         snapshot.mapSchemaOids()
                 .forEach((name, oid) -> putEntry(
                         permissions.user().name() + "/" + oid,
@@ -172,8 +184,8 @@ final class CatalogMapBuilder {
 
     private void putKeyDefinitions(CatalogRelation table) {
         putEntry(table.getKeyOid() + "/constraint", table.getKeyDefinition());
-        putEntry(table.getKeyOid() + "/0/false", table.getIndexDefinition("public."));
-        putEntry(table.getKeyOid() + "/0/true", table.getIndexDefinition(""));
+        putEntry(table.getKeyOid() + "/0/false", table.getIndexDefinition(true));
+        putEntry(table.getKeyOid() + "/0/true", table.getIndexDefinition(!isVisible(table)));
         List<Column> key = table.getKeyColumns();
         for (int number = 1; number <= key.size(); number++) {
             putEntry(

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogRelation(
         long oid,
+        long schemaOid,
         String schema,
         String name,
         List<Column> columns,
@@ -32,7 +33,6 @@ record CatalogRelation(
         @Nullable View view,
         Map<Integer, String> comments,
         RelationAccess access) {
-    static final String USER_SCHEMA = "public";
 
     /** No object has this ID, so a system table has no grants. */
     private static final RelationAccess SYSTEM_ACCESS = Catalog.EMPTY.getAccess(-1);
@@ -43,6 +43,7 @@ record CatalogRelation(
             List<String> parts = Splitter.on('.').splitToList(table.getQualifiedName());
             relations.add(new CatalogRelation(
                     ObjectIds.forSystemTable(parts.getLast(), relations.size()),
+                    ObjectIds.forSchema(parts.getFirst()),
                     parts.getFirst(),
                     parts.getLast(),
                     table.getColumns(),
@@ -56,8 +57,9 @@ record CatalogRelation(
             if (!StagingNames.isStagingName(table.name())) {
                 relations.add(new CatalogRelation(
                         ObjectIds.forRelation(table.id()),
-                        USER_SCHEMA,
-                        table.name(),
+                        ObjectIds.forSchema(catalog.getSchemaOf(table.name()).id()),
+                        catalog.getSchemaOf(table.name()).name(),
+                        catalog.splitName(table.name()).name(),
                         table.columns(),
                         entry,
                         null,
@@ -68,8 +70,9 @@ record CatalogRelation(
         for (View view : catalog.getViews()) {
             relations.add(new CatalogRelation(
                     ObjectIds.forRelation(view.id()),
-                    USER_SCHEMA,
-                    view.name(),
+                    ObjectIds.forSchema(catalog.getSchemaOf(view.name()).id()),
+                    catalog.getSchemaOf(view.name()).name(),
+                    catalog.splitName(view.name()).name(),
                     view.columns(),
                     null,
                     view,
@@ -110,7 +113,8 @@ record CatalogRelation(
         return "PRIMARY KEY " + joinKeyColumns();
     }
 
-    String getIndexDefinition(String schemaPrefix) {
+    String getIndexDefinition(boolean isQualified) {
+        String schemaPrefix = isQualified ? quoteIdentifier(schema) + "." : "";
         return "CREATE UNIQUE INDEX %s ON %s%s USING btree %s"
                 .formatted(quoteIdentifier(getKeyName()), schemaPrefix, quoteIdentifier(name), joinKeyColumns());
     }

@@ -53,7 +53,9 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     String formatViewDefinition(CatalogRelation relation) {
         return relation.view() == null
                 ? null
-                : ViewDefinition.formatQuery(relation.view(), new CatalogLookup(context.getCatalog(), systemTables));
+                : ViewDefinition.formatQuery(
+                        relation.view(),
+                        new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null));
     }
 
     Stream<Account> streamUsers() {

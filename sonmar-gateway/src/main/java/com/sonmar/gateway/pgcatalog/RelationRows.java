@@ -89,7 +89,7 @@ final class RelationRows {
                         .withZeroDefaults()
                         .set("oid", table.getKeyOid())
                         .set("conname", table.getKeyName())
-                        .set("connamespace", ObjectIds.forSchema(table.schema()))
+                        .set("connamespace", table.schemaOid())
                         .set("contype", "p")
                         .set("convalidated", true)
                         .set("conrelid", table.oid())
@@ -125,7 +125,7 @@ final class RelationRows {
                         .set("schemaname", table.schema())
                         .set("tablename", table.name())
                         .set("indexname", table.getKeyName())
-                        .set("indexdef", table.getIndexDefinition("public.")));
+                        .set("indexdef", table.getIndexDefinition(true)));
     }
 
     static Stream<CatalogRow> listDescriptions(CatalogSnapshot snapshot) {
@@ -188,7 +188,7 @@ final class RelationRows {
                 .withZeroDefaults()
                 .set("oid", oid)
                 .set("relname", name)
-                .set("relnamespace", ObjectIds.forSchema(relation.schema()))
+                .set("relnamespace", relation.schemaOid())
                 .set("relowner", ObjectIds.forUser(relation.access().ownerId()))
                 .set("reltuples", -1)
                 .set("relpersistence", "p")

@@ -23,6 +23,7 @@ final class CatalogDraft {
     private final SystemTables systemTables;
     private final List<CatalogEdit> edits = new ArrayList<>();
     private Catalog catalog;
+    private SearchPath searchPath = SearchPath.DEFAULT;
     private boolean isPreview;
     private @Nullable TruncateBoundary boundary;
 
@@ -47,7 +48,12 @@ final class CatalogDraft {
     }
 
     CatalogLookup getLookup() {
-        return new CatalogLookup(catalog, systemTables);
+        return new CatalogLookup(catalog, systemTables, searchPath, null);
+    }
+
+    /** Sets the path with which the texts of later edits are bound. */
+    void setSearchPath(SearchPath searchPath) {
+        this.searchPath = searchPath;
     }
 
     /** Returns the version of the next edit. */

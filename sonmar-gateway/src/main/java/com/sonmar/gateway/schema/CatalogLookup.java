@@ -2,6 +2,7 @@ package com.sonmar.gateway.schema;
 
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.security.Reader;
 import com.sonmar.gateway.system.SystemTable;
@@ -22,9 +23,21 @@ import org.jspecify.annotations.Nullable;
 public record CatalogLookup(
         Catalog catalog,
         SystemTables systemTables,
+        SearchPath searchPath,
         @Nullable Reader reader) implements TableLookup {
-    public CatalogLookup(Catalog catalog, SystemTables systemTables) {
-        this(catalog, systemTables, null);
+    @Override
+    public String resolveName(RelationName name) {
+        return searchPath.resolveName(name, catalog);
+    }
+
+    @Override
+    public String resolveNewName(RelationName name) {
+        return searchPath.resolveNewName(name, catalog);
+    }
+
+    @Override
+    public RelationName splitName(String storedName) {
+        return catalog.splitName(storedName);
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class PendingSchemaChanges {
     private final CatalogStore store;
     private final CutResolver cuts;
     private final SystemTables systemTables;
-    private final Supplier<User> currentUser;
+
     private final RemovalGuard removalGuard;
     private final CopyGuard copyGuard = new CopyGuard();
     private final List<Step> steps = new ArrayList<>();
@@ -65,20 +65,18 @@ public final class PendingSchemaChanges {
     /** @param changedTables the committed tables that the change edited when it first ran */
     private record Step(
             SchemaChange change,
-            User user,
+            Author author,
             List<TableRead> changedTables,
             @Nullable TruncateBoundary boundary) {}
+
+    /** The role and the search path of the session when it ran a statement. */
+    public record Author(User user, SearchPath searchPath) {}
 
     /** {@code catalog} is {@code base} after all steps. */
     private record Preview(Catalog base, Catalog catalog) {}
 
     public PendingSchemaChanges(
-            CatalogStore store,
-            CutResolver cuts,
-            SystemTables systemTables,
-            TableChangeDetector detector,
-            Supplier<User> currentUser) {
-        this.currentUser = currentUser;
+            CatalogStore store, CutResolver cuts, SystemTables systemTables, TableChangeDetector detector) {
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
@@ -104,7 +102,7 @@ public final class PendingSchemaChanges {
                             : 0)
                     .reduce(base.getVersion(), Math::max);
             CatalogDraft draft = CatalogDraft.createPreview(base.withEdits(version, version, List.of()), systemTables);
-            steps.forEach(step -> applyChange(step.change(), step.user(), draft, cut.getCut()::positions, _ -> {}));
+            steps.forEach(step -> applyChange(step.change(), step.author(), draft, cut.getCut()::positions, _ -> {}));
             preview = new Preview(base, draft.getCatalog());
         }
         return preview.catalog();
@@ -116,11 +114,15 @@ public final class PendingSchemaChanges {
      * @param isLast whether the commit follows at once
      */
     public List<Long> addChange(
-            SchemaChange change, boolean isLast, PinnedCut cut, WriteTransaction writes, Consumer<String> notices) {
+            SchemaChange change,
+            Author author,
+            boolean isLast,
+            PinnedCut cut,
+            WriteTransaction writes,
+            Consumer<String> notices) {
         Catalog previous = getCatalog(cut);
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
-        User user = currentUser.get();
-        applyChange(change, user, draft, cut.getCut()::positions, notices);
+        applyChange(change, author, draft, cut.getCut()::positions, notices);
         List<Long> editedIds =
                 draft.getEdits().stream().map(CatalogEdit::id).distinct().toList();
         boolean isTruncate = change instanceof SchemaChange.RunCommand(SchemaCommand.Truncate _);
@@ -142,7 +144,7 @@ public final class PendingSchemaChanges {
                 .toList();
         if (!editedIds.isEmpty()) {
             steps.add(new Step(
-                    change, user, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
+                    change, author, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -347,7 +349,7 @@ public final class PendingSchemaChanges {
         CatalogDraft draft = new CatalogDraft(latest, systemTables);
         removalGuard.findUsedBoundary().ifPresent(draft::setBoundary);
         Supplier<List<Long>> endPositions = Suppliers.memoize(this::readEndPositions);
-        steps.forEach(step -> applyChange(step.change(), step.user(), draft, endPositions, _ -> {}));
+        steps.forEach(step -> applyChange(step.change(), step.author(), draft, endPositions, _ -> {}));
         for (TableEntry table : latest.getTables()) {
             if (StagingNames.isStagingName(table.definition().name())) {
                 draft.dropRelation(table.definition().id());
@@ -359,10 +361,12 @@ public final class PendingSchemaChanges {
     /** Applies {@code change} after checking it against the accounts of {@code draft}, which at the commit are the latest. */
     private void applyChange(
             SchemaChange change,
-            User user,
+            Author author,
             CatalogDraft draft,
             Supplier<List<Long>> endPositions,
             Consumer<String> notices) {
+        User user = author.user();
+        draft.setSearchPath(author.searchPath());
         Permissions permissions = new Permissions(user, draft.getCatalog());
         SchemaEditor editor = new SchemaEditor(draft, endPositions, notices);
         int editCount = draft.getEdits().size();

@@ -16,8 +16,9 @@ final class PolicyDependencies {
     static void checkPolicies(CatalogLookup lookup, Set<Long> editedIds) {
         for (RelationAccess access : lookup.catalog().listStoredAccesses()) {
             for (RowPolicy policy : access.policies()) {
-                if (policy.condition().sources().values().stream()
-                        .anyMatch(source -> editedIds.contains(source.relationId()))) {
+                if (editedIds.contains(access.relationId())
+                        || policy.condition().sources().values().stream()
+                                .anyMatch(source -> editedIds.contains(source.relationId()))) {
                     lookup.findTableById(access.relationId()).ifPresent(table -> checkPolicy(table, policy, lookup));
                 }
             }

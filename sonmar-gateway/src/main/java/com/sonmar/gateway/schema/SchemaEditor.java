@@ -3,6 +3,7 @@ package com.sonmar.gateway.schema;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Comments;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -40,6 +41,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     void applyCommand(SchemaCommand command) {
         switch (command) {
             case SchemaCommand.Drop drop -> dropRelations(drop);
+            case SchemaCommand.DropSchema drop -> drop.names().forEach(name -> dropSchema(name, drop));
             case SchemaCommand.Alter alter -> alterRelation(alter);
             case SchemaCommand.Truncate truncate -> truncate.names().forEach(this::truncateTable);
             case SchemaCommand.CreateView create -> createView(create);
@@ -94,6 +96,27 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         namesById.keySet().forEach(draft::dropRelation);
     }
 
+    private void dropSchema(String name, SchemaCommand.DropSchema drop) {
+        Catalog catalog = draft.getCatalog();
+        if (!(catalog.findSchema(name).orElse(null) instanceof Schema schema)) {
+            skipOrFail(drop.ifExists(), SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+            return;
+        }
+        if (schema.equals(Schema.PUBLIC)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("dropping schema public is not supported");
+        }
+        for (String relationName : catalog.listRelationNames(schema)) {
+            if (!drop.cascade()) {
+                throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
+                        "cannot drop schema %s because relation %s depends on it; use CASCADE to drop its relations too",
+                        name, relationName);
+            }
+            notices.accept("drop cascades to " + relationName);
+            draft.dropRelation(catalog.getRelationId(relationName));
+        }
+        draft.applyEdit(CatalogEdit.forRemoval(schema.id()));
+    }
+
     private void truncateTable(String name) {
         draft.truncateTable(getRelation(name, RelationKind.TABLE).id(), endPositions);
     }
@@ -129,6 +152,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         }
         CatalogDraft trial =
                 new CatalogDraft(draft.getCatalog(), draft.getLookup().systemTables());
+        trial.setSearchPath(draft.getLookup().searchPath());
         new SchemaEditor(trial, endPositions, notices).createView(create.view());
         View view = trial.getCatalog().findView(name).orElseThrow();
         draft.applyEdit(

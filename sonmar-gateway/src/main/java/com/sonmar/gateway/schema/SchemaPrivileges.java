@@ -16,12 +16,22 @@ record SchemaPrivileges(Permissions permissions) {
             return;
         }
         Catalog catalog = permissions.catalog();
+        if (change instanceof SchemaChange.RunCommand(SchemaCommand.DropSchema drop)) {
+            drop.names().stream()
+                    .flatMap(name -> catalog.findSchema(name).stream())
+                    .forEach(schema -> permissions.checkOwner(schema.ownerId(), "schema " + schema.name()));
+            return;
+        }
         for (CatalogEdit edit : edits) {
             String newName = edit.entry() != null
                     ? edit.entry().definition().name()
                     : edit.object() instanceof View view ? view.name() : null;
             String oldName = catalog.findRelationName(edit.id()).orElse(null);
-            if (oldName != null && (newName != null || !isCascadeOfOwner(change, edit.id(), oldName))) {
+            if (oldName != null
+                    && (newName != null
+                            || !(isCascadeOfOwner(change, edit.id(), oldName)
+                                    || permissions.hasRightsOf(
+                                            catalog.getSchemaOf(oldName).ownerId())))) {
                 permissions.checkRelationPrivilege(edit.id(), oldName, Privilege.ADMIN);
             }
             if (newName != null

@@ -16,6 +16,8 @@ public record AccountEdits(Permissions permissions, CatalogStore catalogStore) {
         switch (statement) {
             case AccountStatement.RoleStatement change -> new RoleEditor(draft).applyStatement(change);
             case AccountStatement.ChangeGrants change -> new GrantEditor(draft, catalogStore).applyStatement(change);
+            case AccountStatement.CreateSchema create -> new OwnerEditor(draft).createSchema(create);
+            case AccountStatement.SetSchemaOwner change -> new OwnerEditor(draft).setSchemaOwner(change);
             case AccountStatement.ReassignOwned reassign -> new OwnerEditor(draft).reassignOwned(reassign);
             case AccountStatement.ChangeRelation change ->
                 new PolicyEditor(draft, tables, timeZone).applyStatement(change);

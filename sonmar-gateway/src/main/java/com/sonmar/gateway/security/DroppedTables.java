@@ -1,5 +1,6 @@
 package com.sonmar.gateway.security;
 
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.metadata.Catalog;
@@ -20,7 +21,8 @@ final class DroppedTables {
         Set<Long> tableIds = catalog.getAccounts().stream()
                 .flatMap(account ->
                         Stream.concat(account.grants().keySet().stream(), account.columnGrants().keySet().stream()))
-                .filter(id -> catalog.findRelationName(id).isEmpty()
+                .filter(id -> id != Schema.DATABASE_ID
+                        && catalog.findRelationName(id).isEmpty()
                         && catalog.getSchemas().stream().noneMatch(schema -> schema.id() == id))
                 .collect(Collectors.toSet());
         if (tableIds.isEmpty()) {

@@ -42,6 +42,10 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
             }
             case AccountStatement.Schemas(List<String> names) ->
                 names.forEach(name -> changeSchemaGrants(change, catalog.getSchema(name)));
+            case AccountStatement.Database _ -> {
+                draft.getPermissions().checkSuperuser();
+                changeGrants(change, Schema.DATABASE_ID, Set.of());
+            }
             case AccountStatement.FutureRelations future -> changeDefaultGrants(change, future);
         }
     }
@@ -68,7 +72,8 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
     private void removeStaleGrants(AccountDraft grantee) {
         Catalog catalog = draft.getCatalog();
         Set<Long> staleIds = new HashSet<>(grantee.grants.keySet());
-        staleIds.removeIf(id -> catalog.findRelationName(id).isPresent());
+        staleIds.removeIf(
+                id -> id == Schema.DATABASE_ID || catalog.findRelationName(id).isPresent());
         catalog.getSchemas().forEach(schema -> staleIds.remove(schema.id()));
         if (staleIds.size() > MAX_STALE_GRANT_COUNT) {
             DroppedTables.listGrantedTables(catalog, catalogStore).forEach(table -> staleIds.remove(table.id()));

@@ -8,9 +8,59 @@ import com.sonmar.common.security.Privilege;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.sql.statement.AccountStatement;
+import java.util.regex.Pattern;
 
-/** Checks and applies the changes of owners. */
+/** Checks and applies the statements that give an object an owner, which include CREATE SCHEMA. */
 record OwnerEditor(AccessDraft draft) {
+    private static final Pattern SYSTEM_SCHEMA = Pattern.compile("pg_.*|information_schema|sonmar", Pattern.DOTALL);
+
+    void createSchema(AccountStatement.CreateSchema create) {
+        Catalog catalog = draft.getCatalog();
+        String name = draft.getPermissions().resolveRoleName(create.name());
+        Account owner = resolveSchemaOwner(create.ownerName());
+        if (SYSTEM_SCHEMA.matcher(name).matches()) {
+            throw SqlState.RESERVED_NAME.toException("schema name \"%s\" is reserved", name);
+        }
+        if (catalog.findSchema(name).isPresent()) {
+            if (create.ifNotExists()) {
+                return;
+            }
+            throw SqlState.DUPLICATE_SCHEMA.toException("schema \"%s\" already exists", name);
+        }
+        if (name.contains(".")
+                || name.contains("\n")
+                || catalog.listRelationNames(Schema.PUBLIC).stream()
+                        .anyMatch(relation -> relation.startsWith(name + "."))) {
+            throw SqlState.INVALID_NAME.toException(
+                    "schema name \"%s\" has a period or a line break, or a relation in public starts with it and a period",
+                    name);
+        }
+        draft.addEdit(CatalogEdit.forObject(new Schema(catalog.getVersion() + 1, name, owner.id())));
+    }
+
+    void setSchemaOwner(AccountStatement.SetSchemaOwner change) {
+        Schema schema = draft.getCatalog().getSchema(change.name());
+        draft.getPermissions().checkOwner(schema.ownerId(), "schema " + schema.name());
+        Account owner = resolveSchemaOwner(change.ownerName());
+        if (!schema.equals(Schema.PUBLIC)) {
+            draft.addEdit(CatalogEdit.forObject(new Schema(schema.id(), schema.name(), owner.id())));
+        } else if (owner.id() != schema.ownerId()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("changing the owner of schema public is not supported");
+        }
+    }
+
+    private Account resolveSchemaOwner(String name) {
+        Permissions permissions = draft.getPermissions();
+        Account owner = permissions.resolveRole(name);
+        if (!permissions.canCreateSchemas()) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                    "permission denied for database sonmar: user \"%s\" lacks the CREATE privilege",
+                    permissions.user().getCurrentName());
+        }
+        permissions.checkMember(owner);
+        return owner;
+    }
+
     /** The current role owns the relation {@code name}. */
     void setOwner(RelationAccess access, String name, String ownerName) {
         Permissions permissions = draft.getPermissions();

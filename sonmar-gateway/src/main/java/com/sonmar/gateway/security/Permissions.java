@@ -77,6 +77,10 @@ public record Permissions(User user, Catalog catalog) {
                 || hasGrant(schema.id(), privilege);
     }
 
+    public boolean canCreateSchemas() {
+        return isSuperuser() || hasGrant(Schema.DATABASE_ID, Privilege.CREATE);
+    }
+
     /** Returns the IDs of the columns of a table or view that the role may read, or null if it may read all. */
     public @Nullable Set<Integer> findReadableColumns(long relationId) {
         return hasPrivilege(relationId, Privilege.READ)

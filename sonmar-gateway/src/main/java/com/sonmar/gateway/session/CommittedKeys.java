@@ -9,6 +9,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.StatementNode;
 import java.util.Optional;
@@ -86,13 +87,14 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
                 .orElse(null);
     }
 
-    private static @Nullable String findTargetName(DataStatement statement) {
-        return switch (statement.syntax()) {
-            case StatementNode.InsertNode insert -> insert.table().name();
-            case StatementNode.UpdateNode update -> update.table().name();
-            case StatementNode.DeleteNode delete -> delete.table().name();
-            case StatementNode.CopyFromNode copy -> copy.table().name();
+    private @Nullable String findTargetName(DataStatement statement) {
+        FromItem.TableReference target = switch (statement.syntax()) {
+            case StatementNode.InsertNode insert -> insert.table();
+            case StatementNode.UpdateNode update -> update.table();
+            case StatementNode.DeleteNode delete -> delete.table();
+            case StatementNode.CopyFromNode copy -> copy.table();
             default -> null;
         };
+        return target == null ? null : session.getSearchPath().resolveName(target.toRelationName(), catalog);
     }
 }

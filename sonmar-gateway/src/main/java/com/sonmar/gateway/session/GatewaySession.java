@@ -12,6 +12,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.Roles;
 import com.sonmar.gateway.security.User;
@@ -68,7 +69,7 @@ public final class GatewaySession implements Session {
         cuts = new SessionCuts(services.cutResolver());
         audit = new SessionAudit(
                 services.auditLog(), this::getUser, () -> getClient().getLoggedProcessId());
-        transaction = new Transaction(services, this::getUser, variables, cuts, audit);
+        transaction = new Transaction(services, variables, cuts, audit);
     }
 
     public static SessionFactory createFactory(SessionServices services) {
@@ -356,6 +357,10 @@ public final class GatewaySession implements Session {
         return token == null
                 ? new SessionCuts.Lease(cuts.getTransactionCut(), false)
                 : new SessionCuts.Lease(services.cutResolver().resolveReference(token), true);
+    }
+
+    SearchPath getSearchPath() {
+        return SearchPath.parseValue(variables.getValue(SessionVariable.SEARCH_PATH), getPermissions());
     }
 
     SessionAudit getAudit() {

@@ -42,7 +42,9 @@ final class MessageRetryCheck {
                     key = null;
                 }
             } else {
-                removesRows |= statement instanceof SchemaCommand.Truncate || statement instanceof SchemaCommand.Drop;
+                removesRows |= statement instanceof SchemaCommand.Truncate
+                        || statement instanceof SchemaCommand.Drop
+                        || statement instanceof SchemaCommand.DropSchema;
             }
         }
     }

@@ -13,6 +13,7 @@ import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.Reader;
 import com.sonmar.gateway.session.SessionCuts.Lease;
@@ -53,7 +54,11 @@ final class PlannedStatement implements SessionStatement {
     private @Nullable String preparedTimeZone;
 
     private record CachedPlan(
-            Catalog catalog, Reader reader, @Nullable String literalTimeZone, BoundStatement bound) {}
+            Catalog catalog,
+            Reader reader,
+            String searchPath,
+            @Nullable String literalTimeZone,
+            BoundStatement bound) {}
 
     PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
         this.session = session;
@@ -284,10 +289,12 @@ final class PlannedStatement implements SessionStatement {
         String literalTimeZone = findLiteralTimeZone();
         if (cachedPlan == null
                 || !cachedPlan.reader().equals(reader)
+                || !cachedPlan.searchPath().equals(getSearchPathValue())
                 || !cachedPlan.catalog().equals(catalog)
                 || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
             try {
-                cachedPlan = new CachedPlan(catalog, reader, literalTimeZone, planForReader(catalog, reader));
+                cachedPlan = new CachedPlan(
+                        catalog, reader, getSearchPathValue(), literalTimeZone, planForReader(catalog, reader));
             } catch (SqlException e) {
                 // This plan is not cached, since it holds only for the current idempotency key.
                 return checkPrivileges(
@@ -300,6 +307,10 @@ final class PlannedStatement implements SessionStatement {
             }
         }
         return checkPrivileges(reader, cachedPlan.bound());
+    }
+
+    private String getSearchPathValue() {
+        return session.getVariables().getValue(SessionVariable.SEARCH_PATH);
     }
 
     private @Nullable String findLiteralTimeZone() {
@@ -322,7 +333,11 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private BoundStatement planForReader(Catalog catalog, Reader reader) {
-        TableLookup tables = new CatalogLookup(catalog, session.getServices().systemTables(), reader);
+        TableLookup tables = new CatalogLookup(
+                catalog,
+                session.getServices().systemTables(),
+                SearchPath.parseValue(getSearchPathValue(), reader.permissions()),
+                reader);
         return session.getServices().planner().plan(statement, tables, parameterTypes, findLiteralTimeZone());
     }
 

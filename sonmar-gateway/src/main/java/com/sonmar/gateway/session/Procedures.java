@@ -4,6 +4,7 @@ import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
@@ -31,8 +32,6 @@ record Procedures(GatewaySession session) {
     /** The procedures that a table's ADMIN may call. All others need a superuser. */
     static final Set<String> TABLE_PROCEDURES =
             Set.of("sonmar.tier", "sonmar.compact", "sonmar.expire", "sonmar.pause_tiering", "sonmar.resume_tiering");
-
-    private static final String SCHEMA_PREFIX = "public.";
 
     void callProcedure(BoundStatement.Call call, List<Value> values) {
         switch (call.procedure()) {
@@ -113,10 +112,14 @@ record Procedures(GatewaySession session) {
                 session.getServices().catalogStore().addContentVersion());
     }
 
-    private static TableEntry getTable(Catalog catalog, String name) {
-        boolean isQualified =
-                name.startsWith(SCHEMA_PREFIX) && catalog.findTable(name).isEmpty();
-        return catalog.getTable(isQualified ? name.substring(SCHEMA_PREFIX.length()) : name);
+    /** {@code name} is not quoted, and may start with a schema. */
+    private TableEntry getTable(Catalog catalog, String name) {
+        int end = name.indexOf('.');
+        RelationName qualified = new RelationName(end < 0 ? null : name.substring(0, end), name.substring(end + 1));
+        return catalog.getTable(
+                end >= 0 && catalog.hasRelation(name)
+                        ? name
+                        : session.getSearchPath().resolveName(qualified, catalog));
     }
 
     private String evaluateName(BoundStatement.Call call, List<Value> values) {

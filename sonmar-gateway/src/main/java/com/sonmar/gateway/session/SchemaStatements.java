@@ -4,6 +4,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.schema.CommandResolver;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.kafka.SourceCatalog;
@@ -20,27 +21,16 @@ import org.jspecify.annotations.Nullable;
 record SchemaStatements(GatewaySession session) {
     StatementResult runCommand(SchemaCommand command) {
         return addChange(
-                command.getTag(),
-                new SchemaChange.RunCommand(
-                        switch (command) {
-                            case SchemaCommand.CreateView view -> view.withTimeZone(session.getTimeZone());
-                            case SchemaCommand.CreateMaterializedView(
-                                    SchemaCommand.CreateView view,
-                                    boolean ifNotExists) ->
-                                new SchemaCommand.CreateMaterializedView(
-                                        view.withTimeZone(session.getTimeZone()), ifNotExists);
-                            case SchemaCommand.CreateViewWithOptions create ->
-                                new SchemaCommand.CreateViewWithOptions(
-                                        create.view().withTimeZone(session.getTimeZone()), create.options());
-                            default -> command;
-                        }));
+                command.getTag(), new SchemaChange.RunCommand(createResolver().resolveCommand(command)));
     }
 
     StatementResult changeAccounts(AccountStatement statement) {
         if (statement instanceof AccountStatement.SetRoleSetting set && set.setting() != null) {
             session.getVariables().checkRoleSetting(set.setting(), set.value());
         }
-        return addChange(statement.getTag(), new SchemaChange.ChangeAccounts(statement, session.getTimeZone()));
+        return addChange(
+                statement.getTag(),
+                new SchemaChange.ChangeAccounts(createResolver().resolveStatement(statement), session.getTimeZone()));
     }
 
     /** Returns the table as later statements see it, or null if IF NOT EXISTS has skipped it. The caller adds its rows, if any. */
@@ -80,7 +70,8 @@ record SchemaStatements(GatewaySession session) {
         SourceCatalog sources = session.getServices().sources();
         Catalog catalog = switch (command) {
             case SourceCommand.Create create ->
-                sources.createSource(create.name(), create.tableName(), create.options());
+                sources.createSource(
+                        create.name(), createResolver().resolveName(create.tableName(), false), create.options());
             case SourceCommand.Alter alter -> sources.alterSource(alter.name(), alter.options());
             case SourceCommand.Drop drop ->
                 sources.dropSource(
@@ -89,6 +80,13 @@ record SchemaStatements(GatewaySession session) {
                         message -> session.sendNotice(Client.Severity.WARNING, SqlState.WARNING, message));
         };
         PendingSchemaChanges.publishChange(session.getServices().cutResolver(), catalog);
+    }
+
+    private CommandResolver createResolver() {
+        Catalog catalog = session.getTransaction()
+                .getSchemaChanges()
+                .getCatalog(session.getCuts().getSharedCut());
+        return new CommandResolver(session.getSearchPath(), catalog, session.getTimeZone());
     }
 
     private StatementResult addChange(String tag, SchemaChange change) {
@@ -103,7 +101,10 @@ record SchemaStatements(GatewaySession session) {
                 transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
         try {
             transaction.addSchemaChange(
-                    tag, change, message -> session.sendNotice(Client.Severity.NOTICE, noticeState, message));
+                    tag,
+                    change,
+                    new PendingSchemaChanges.Author(session.getUser(), session.getSearchPath()),
+                    message -> session.sendNotice(Client.Severity.NOTICE, noticeState, message));
         } catch (SonmarException e) {
             throw new CommittedKeys(session, catalog).explainError(change, e);
         }

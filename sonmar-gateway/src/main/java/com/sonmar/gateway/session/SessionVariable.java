@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.time.SqlTimeZone;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.union.Cut;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -58,7 +59,7 @@ enum SessionVariable {
     ROLE("role", "none", value -> value),
     ROW_SECURITY("row_security", "on", SessionVariable::parseBoolean),
     /** PostgreSQL's default starts with "$user", which would make clients take the schema sonmar for visible. */
-    SEARCH_PATH("search_path", "public", SessionVariable::parseSearchPath),
+    SEARCH_PATH("search_path", "public", SearchPath::checkValue),
     SERVER_ENCODING("server_encoding", "UTF8", null),
     SERVER_VERSION("server_version", "15.0", null),
     SERVER_VERSION_NUM("server_version_num", "150000", null),
@@ -207,13 +208,6 @@ enum SessionVariable {
     private static String parseIsolation(String value) {
         return allowOnly("read uncommitted", "read committed", "repeatable read")
                 .apply(value);
-    }
-
-    private static String parseSearchPath(String value) {
-        if (splitList(value).noneMatch(schema -> schema.equalsIgnoreCase("public") || schema.equals("\"public\""))) {
-            throw new UnsupportedOperationException("all tables are in the schema public, so the list must include it");
-        }
-        return value;
     }
 
     private static Stream<String> splitList(String value) {

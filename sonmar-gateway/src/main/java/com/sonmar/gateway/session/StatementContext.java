@@ -5,6 +5,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
@@ -73,6 +74,11 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
     @Override
     public Permissions getPermissions() {
         return session.getPermissions();
+    }
+
+    @Override
+    public SearchPath getSearchPath() {
+        return session.getSearchPath();
     }
 
     @Override

@@ -8,7 +8,6 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.audit.AuditEvent;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
-import com.sonmar.gateway.security.User;
 import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
@@ -68,19 +67,11 @@ final class Transaction {
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
-    Transaction(
-            SessionServices services,
-            Supplier<User> currentUser,
-            SessionVariables variables,
-            SessionCuts cuts,
-            SessionAudit audit) {
+    Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts, SessionAudit audit) {
+
         this.audit = audit;
         schemaChanges = new PendingSchemaChanges(
-                services.catalogStore(),
-                services.cutResolver(),
-                services.systemTables(),
-                services.changeDetector(),
-                currentUser);
+                services.catalogStore(), services.cutResolver(), services.systemTables(), services.changeDetector());
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -257,11 +248,12 @@ final class Transaction {
     }
 
     /** Checks and buffers DDL. {@code tag} is null if a write of the same statement follows. */
-    void addSchemaChange(@Nullable String tag, SchemaChange change, Consumer<String> notices) {
+    void addSchemaChange(
+            @Nullable String tag, SchemaChange change, PendingSchemaChanges.Author author, Consumer<String> notices) {
         hasRunQuery |= isInBlock();
         WriteTransaction buffer = getWrites();
         List<Long> changedTableIds =
-                schemaChanges.addChange(change, !mayContinue(), cuts.getSharedCut(), buffer, notices);
+                schemaChanges.addChange(change, author, !mayContinue(), cuts.getSharedCut(), buffer, notices);
         buffer.addSchemaStatement(StatementDigests.digestSchemaChange(change));
         changes.addSchemaStatement(tag, changedTableIds);
     }

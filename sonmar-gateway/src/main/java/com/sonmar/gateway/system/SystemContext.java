@@ -1,6 +1,7 @@
 package com.sonmar.gateway.system;
 
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Catalog;
@@ -17,6 +18,8 @@ public interface SystemContext {
 
     /** Returns the user's permissions, which are not those of an old cut. */
     Permissions getPermissions();
+
+    SearchPath getSearchPath();
 
     /** Returns the session's settings, by name. */
     Map<String, String> getSettings();

@@ -65,7 +65,7 @@ final class CreateTableBinder {
      * A {@code numeric} whose type comes from neither a source column nor a cast, such as a sum, gets the largest
      * precision and the scale of its expression. Iceberg needs both.
      */
-    static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
+    static BoundStatement.CreateTable bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
         if (node.columnNames().size() > query.columns().size()) {
             throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
         }

@@ -117,7 +117,12 @@ final class FromBinder {
                 .toList();
         List<Expression> primaryKey =
                 table.primaryKey().stream().map(columns::get).toList();
-        Table entry = new Table(alias == null ? table.name() : alias.name(), fields, names, primaryKey, null);
+        Table entry = new Table(
+                alias == null ? context.getNamedRelations().getQualifier(table) : alias.name(),
+                fields,
+                names,
+                primaryKey,
+                null);
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
@@ -187,7 +192,10 @@ final class FromBinder {
                 : relations.findCurrentViewColumns(reference).orElse(query.names());
         return new Source(
                 source.relation(),
-                source.scope().withReference(reference, relations.omitsWholeRows() ? List.of() : rowNames));
+                source.scope()
+                        .withReference(
+                                relations.qualifyReference(reference),
+                                relations.omitsWholeRows() ? List.of() : rowNames));
     }
 
     /** Like {@link #bindScan}, with only the rows and columns that the reader may see. */

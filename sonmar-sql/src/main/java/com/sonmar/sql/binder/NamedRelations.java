@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
 import com.sonmar.execution.plan.PlanNode;
@@ -81,11 +82,11 @@ final class NamedRelations {
             return new BoundQuery(table.input(), names, table.outputs());
         }
 
-        Source source = sources.get(reference.name());
-        View view = !reference.isInPublicSchema()
-                ? null
-                : (source == null ? tables.findView(reference.name()) : tables.findViewById(source.relationId()))
-                        .orElse(null);
+        Source source = findSource(reference);
+        View view = (source == null
+                        ? tables.findView(resolveName(reference))
+                        : tables.findViewById(source.relationId()))
+                .orElse(null);
         if (view == null) {
             return null;
         }
@@ -122,30 +123,28 @@ final class NamedRelations {
 
     /** Returns the current names of the columns of the view that {@code reference} names, or nothing if it is no view inside a view. */
     Optional<List<String>> findCurrentViewColumns(TableReference reference) {
-        return Optional.ofNullable(sources.get(reference.name()))
-                .filter(_ -> reference.isInPublicSchema())
+        return Optional.ofNullable(findSource(reference))
+                .filter(_ -> !isSystemTable(reference))
                 .flatMap(source -> tables.findViewById(source.relationId()))
                 .map(view -> getNames(view.columns()));
     }
 
     /** Inside a view, the table has the name and the columns that it had when the view was defined. */
     TableDefinition getTable(TableReference reference) {
-        if (reference.isInPublicSchema()) {
-            Source source = sources.get(reference.name());
-            TableDefinition table = (source == null
-                            ? tables.findTable(reference.name())
-                            : tables.findTableById(source.relationId()))
-                    .orElse(null);
-            if (table != null) {
-                storedTablesById.put(table.id(), table);
-                return source == null
-                        ? table
-                        : table.withIdentity(table.id(), reference.name())
-                                .withColumns(toSourceColumns(table.columns(), source));
-            }
-            if (tables.findView(reference.name()).isPresent()) {
-                throw SqlException.forUnsupported(reference.offset(), "writing to view \"" + reference.name() + "\"");
-            }
+        Source source = findSource(reference);
+        TableDefinition table = (source == null
+                        ? tables.findTable(resolveName(reference))
+                        : tables.findTableById(source.relationId()))
+                .orElse(null);
+        if (table != null) {
+            storedTablesById.put(table.id(), table);
+            return source == null
+                    ? table
+                    : table.withIdentity(table.id(), reference.name())
+                            .withColumns(toSourceColumns(table.columns(), source));
+        }
+        if (source == null && tables.findView(resolveName(reference)).isPresent()) {
+            throw SqlException.forUnsupported(reference.offset(), "writing to view \"" + reference.name() + "\"");
         }
         String schema = reference.schema();
         String name = schema == null ? reference.name() : schema + "." + reference.name();
@@ -163,20 +162,64 @@ final class NamedRelations {
     /** Returns the alias of {@code reference}, without the column aliases whose columns were dropped after its view was defined. */
     @Nullable
     Alias resolveAlias(TableReference reference) {
-        Source source = sources.get(reference.name());
-        if (source == null
-                || !reference.isInPublicSchema()
-                || tables.findSystemTable(toSystemName(reference)).isPresent()) {
+        Source source = findSource(reference);
+        if (source == null || isSystemTable(reference)) {
             return reference.alias();
         }
         RelationUse relation = tables.findViewById(source.relationId())
-                .map(view -> new RelationUse(reference, source, view.name(), view.columns()))
+                .map(view -> createUse(reference, source, view.name(), view.columns()))
                 .orElseGet(() -> {
                     TableDefinition table = getStoredTable(getTable(reference));
-                    return new RelationUse(reference, source, table.name(), table.columns());
+                    return createUse(reference, source, table.name(), table.columns());
                 });
         recordUse(names -> names.relations().put(reference, relation));
         return relation.getCurrentAlias();
+    }
+
+    /** Returns the name that qualifies the columns of a result of {@link #getTable}. */
+    String getQualifier(TableDefinition table) {
+        return table.equals(getStoredTable(table))
+                ? tables.splitName(table.name()).name()
+                : table.name();
+    }
+
+    /** Returns {@code reference} with the schema in which the search path has found it. In a stored text, a name does not depend on that path. */
+    TableReference qualifyReference(TableReference reference) {
+        return reference.schema() != null || findSource(reference) != null || uses != null || isSystemTable(reference)
+                ? reference
+                : new TableReference(
+                        reference.offset(),
+                        tables.splitName(resolveName(reference)).schema(),
+                        reference.name(),
+                        reference.alias());
+    }
+
+    String resolveNewName(String encodedName) {
+        return tables.resolveNewName(RelationName.decode(encodedName));
+    }
+
+    private String resolveName(TableReference reference) {
+        return tables.resolveName(reference.toRelationName());
+    }
+
+    /** Releases up to 0.3.0 recorded {@code public.t} as {@code t}. */
+    private @Nullable Source findSource(TableReference reference) {
+        RelationName name = reference.toRelationName();
+        Source source = sources.get(name.encode());
+        return source == null && name.isPublicOrUnqualified() ? sources.get(name.name()) : source;
+    }
+
+    private boolean isSystemTable(TableReference reference) {
+        return tables.findSystemTable(toSystemName(reference)).isPresent();
+    }
+
+    private RelationUse createUse(TableReference reference, Source source, String storedName, List<Column> columns) {
+        RelationName current = tables.splitName(storedName);
+        boolean isInScope = uses == null
+                || tables.resolveName(new RelationName(reference.schema(), current.name()))
+                        .equals(storedName);
+        return new RelationUse(
+                reference, source, Objects.requireNonNull(current.schema()), current.name(), isInScope, columns);
     }
 
     /** Returns whether the text that is being bound is that of a stored view. */

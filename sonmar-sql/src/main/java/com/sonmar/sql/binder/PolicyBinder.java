@@ -9,8 +9,6 @@ import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 
 /**
@@ -31,13 +29,11 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
     }
 
     Expression bindCondition(RowPolicy.Condition condition) {
-        Map<Integer, String> namesById = Objects.requireNonNull(
-                        condition.sources().get(condition.tableName()))
-                .columnNames();
+
         List<String> names = new ArrayList<>();
         List<Expression> values = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
-            if (namesById.get(table.columns().get(index).id()) instanceof String name) {
+            if (condition.columnNames().get(table.columns().get(index).id()) instanceof String name) {
                 names.add(name);
                 values.add(columns.apply(index));
             }

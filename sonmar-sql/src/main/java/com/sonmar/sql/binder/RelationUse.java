@@ -8,8 +8,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A reference in a view's text, with its relation as of the view's definition in {@code source}, and as it is now. */
-record RelationUse(TableReference reference, Source source, String currentName, List<Column> currentColumns) {
+/** A reference in a view's text, with its relation as of the view's definition in {@code source}, and as it is now. It {@code isInScope} if the reference's schema, or else the search path, finds it. */
+record RelationUse(
+        TableReference reference,
+        Source source,
+        String currentSchema,
+        String currentName,
+        boolean isInScope,
+        List<Column> currentColumns) {
     /** Returns the reference's alias without the aliases of dropped columns. Column IDs ascend in column order. */
     @Nullable
     Alias getCurrentAlias() {
@@ -64,7 +70,8 @@ record RelationUse(TableReference reference, Source source, String currentName, 
     }
 
     boolean isAltered() {
-        return !currentName.equals(reference.name())
+        return !isInScope
+                || !currentName.equals(reference.name())
                 || hasNewColumnName()
                 || currentColumns.size() != source.columnNames().size();
     }

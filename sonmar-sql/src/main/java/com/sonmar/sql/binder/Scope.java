@@ -42,7 +42,15 @@ record Scope(List<Table> tables, List<Field> fields) {
             List<Field> fields,
             List<String> rowNames,
             List<Expression> primaryKey,
-            @Nullable TableReference reference) {}
+            @Nullable TableReference reference) {
+        /** Returns whether {@code qualifier} is the table's name, alone or after its schema. */
+        boolean hasQualifier(String qualifier) {
+            return qualifier.equals(name)
+                    || (reference != null && reference.schema() != null
+                            ? qualifier.equals(reference.schema() + "." + name)
+                            : qualifier.endsWith("." + name));
+        }
+    }
 
     /** Returns the scope of one table whose first columns are {@code values}, named by {@code names}. */
     static Scope of(String tableName, List<String> names, List<Expression> values) {
@@ -91,7 +99,7 @@ record Scope(List<Table> tables, List<Field> fields) {
     @Nullable
     Table findTable(String name) {
         return tables.stream()
-                .filter(table -> table.name().equals(name))
+                .filter(table -> table.hasQualifier(name))
                 .findFirst()
                 .orElse(null);
     }

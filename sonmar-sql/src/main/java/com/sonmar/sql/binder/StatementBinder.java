@@ -88,9 +88,10 @@ public final class StatementBinder {
             case CopyToNode copy ->
                 new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
             case CreateTableNode create ->
-                new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
+                resolveNewName(new BoundStatement.CreateTable(
+                        new CreateTableBinder(create).bind(), create.ifNotExists(), null));
             case StatementNode.CreateTableAsNode create ->
-                CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
+                resolveNewName(CreateTableBinder.bindWithQuery(create, bindQuery(create.query())));
             case StatementNode.ExplainNode explain -> {
                 BoundStatement.Query query = bindQuery(explain.query());
                 yield new BoundStatement.Query(
@@ -101,6 +102,12 @@ public final class StatementBinder {
             }
             case CallNode call -> bindCall(call.call());
         };
+    }
+
+    private BoundStatement resolveNewName(BoundStatement.CreateTable create) {
+        String name = context.getNamedRelations().resolveNewName(create.table().name());
+        return new BoundStatement.CreateTable(
+                create.table().withIdentity(0, name), create.ifNotExists(), create.query());
     }
 
     private BoundStatement.Query bindQuery(QueryNode node) {

@@ -60,7 +60,8 @@ public final class ViewDefinition {
                 break;
             }
         }
-        return "SELECT * FROM (" + text + ") AS " + quoteIdentifier(view.name()) + " "
+        return "SELECT * FROM (" + text + ") AS "
+                + quoteIdentifier(tables.splitName(view.name()).name()) + " "
                 + ViewTextRewriter.formatNames(columnNames);
     }
 

@@ -82,11 +82,16 @@ final class ViewTextRewriter {
 
     private void rewriteRelation(RelationUse relation) {
         TableReference reference = relation.reference();
-        String table = TableReference.PUBLIC_SCHEMA + "." + quoteIdentifier(relation.currentName());
+        String table = quoteIdentifier(relation.currentSchema()) + "." + quoteIdentifier(relation.currentName());
         String alias = quoteIdentifier(relation.getQualifier());
         switch (style) {
-            case CURRENT_NAMES ->
-                editor.replaceNamePart(reference.offset(), 0, reference.name(), relation.currentName());
+            case CURRENT_NAMES -> {
+                if (relation.isInScope()) {
+                    editor.replaceNamePart(reference.offset(), 0, reference.name(), relation.currentName());
+                } else {
+                    editor.replaceTable(reference, reference.alias() == null ? table : table + " " + alias);
+                }
+            }
             case ALIASES ->
                 editor.replaceTable(reference, table + " AS " + alias + " " + formatNames(listColumnAliases(relation)));
             case SUBQUERIES -> {

@@ -167,7 +167,7 @@ final class WriteBinder {
         List<Expression> columns = Relation.referenceColumns(table.getColumnTypes());
         Scope scope = Scope.of(
                         reference.alias() == null
-                                ? table.name()
+                                ? reference.name()
                                 : reference.alias().name(),
                         names,
                         columns)

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Parses an {@link AccountStatement}. It handles owners, row security and view options itself. */
+/** Parses an {@link AccountStatement}. It handles schemas, owners, row security and view options itself. */
 record AccountParser(TokenStream tokens) {
     private static final Set<String> ROW_SECURITY_VERBS = Keywords.toSet("enable disable force no");
     private static final Set<String> OPTION_VERBS = Keywords.toSet("set reset");
@@ -34,6 +34,16 @@ record AccountParser(TokenStream tokens) {
             List<String> oldOwnerNames = roles.parseRoleNames();
             tokens.expect("to");
             return new AccountStatement.ReassignOwned(oldOwnerNames, roles.parseRoleName());
+        }
+        if (tokens.acceptSequence("create", "schema")) {
+            return parseCreateSchema();
+        }
+        if (tokens.acceptSequence("alter", "schema")) {
+            String name = tokens.parseIdentifier().name();
+            tokens.refuse("rename", "renaming a schema");
+            tokens.expect("owner");
+            tokens.expect("to");
+            return new AccountStatement.SetSchemaOwner(name, roles.parseRoleName());
         }
         if (tokens.acceptSequence("create", "policy")) {
             return parseCreatePolicy();
@@ -86,7 +96,7 @@ record AccountParser(TokenStream tokens) {
             if (tokens.acceptSequence(tag.toLowerCase(Locale.ROOT).split(" ", -1))) {
                 boolean ifExists = tokens.acceptSequence("if", "exists");
                 tokens.accept("only");
-                String name = createDefinitionParser().parsePublicTableName();
+                String name = createDefinitionParser().parseRelationName();
                 if (tryParseAction(kind) instanceof RelationAction action) {
                     return new ChangeRelation(tag, name, ifExists, action);
                 }
@@ -119,6 +129,16 @@ record AccountParser(TokenStream tokens) {
                 : null;
     }
 
+    private AccountStatement parseCreateSchema() {
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        String name =
+                tokens.isAt("authorization") ? null : tokens.parseIdentifier().name();
+        String ownerName =
+                tokens.accept("authorization") ? new RoleParser(tokens).parseRoleName() : AccountStatement.CURRENT_USER;
+        List.of("create", "grant").forEach(keyword -> tokens.refuse(keyword, "a statement inside CREATE SCHEMA"));
+        return new AccountStatement.CreateSchema(name == null ? ownerName : name, ifNotExists, ownerName);
+    }
+
     private AccountStatement parseCreatePolicy() {
         String name = tokens.parseIdentifier().name();
         String tableName = parsePolicyTable();
@@ -139,7 +159,7 @@ record AccountParser(TokenStream tokens) {
 
     private String parsePolicyTable() {
         tokens.expect("on");
-        return createDefinitionParser().parsePublicTableName();
+        return createDefinitionParser().parseRelationName();
     }
 
     /** Returns the text of the USING clause's expression, or null if there is no such clause. */

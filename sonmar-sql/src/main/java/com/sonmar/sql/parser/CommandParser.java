@@ -1,5 +1,6 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.functions.scalar.Identifiers;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.Begin;
 import com.sonmar.sql.statement.Command.Commit;
@@ -19,6 +20,7 @@ import com.sonmar.sql.statement.Command.TransactionModes;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Parses the statements that act on the session. */
 final class CommandParser {
@@ -115,7 +117,11 @@ final class CommandParser {
                 tokens.expect("=");
             }
         }
-        String value = tokens.accept("default") ? null : String.join(", ", tokens.parseList(tokens::parseOptionValue));
+        UnaryOperator<String> quoting =
+                item -> name.equals("search_path") && !item.contains(",") ? Identifiers.quoteIdentifier(item) : item;
+        String value = tokens.accept("default")
+                ? null
+                : String.join(", ", tokens.parseList(() -> quoting.apply(tokens.parseOptionValue())));
         return new SetSetting(name, value, local);
     }
 

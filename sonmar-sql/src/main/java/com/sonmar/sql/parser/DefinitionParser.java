@@ -2,7 +2,6 @@ package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
-import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
@@ -35,7 +34,7 @@ final class DefinitionParser {
 
     StatementNode parseCreateTable() {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
-        String name = parsePublicTableName();
+        String name = parseRelationName();
         if (tokens.isAt("as")
                 || tokens.isAt("with")
                 || (tokens.isAt("(")
@@ -71,13 +70,9 @@ final class DefinitionParser {
         return columns.getLast();
     }
 
-    String parsePublicTableName() {
-        TableReference table = queries.parseTableName();
-        if (!table.isInPublicSchema()) {
-            throw new SqlException(
-                    SqlState.INVALID_SCHEMA_NAME, table.offset(), "schema \"%s\" does not exist", table.schema());
-        }
-        return table.name();
+    /** Returns an encoded {@link RelationName}. */
+    String parseRelationName() {
+        return queries.parseTableName().toRelationName().encode();
     }
 
     private void parseTableElement() {

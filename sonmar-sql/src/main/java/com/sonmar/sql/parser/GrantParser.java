@@ -19,11 +19,12 @@ final class GrantParser {
     private static final Set<String> ROW_PRIVILEGES = Keywords.toSet("insert update delete");
     private static final Set<String> PRIVILEGE_LIST_ENDS = Keywords.toSet("on to from");
     private static final Set<String> OTHER_OBJECTS = Keywords.toSet(
-            "database domain foreign function language large parameter procedure routine sequence tablespace type");
+            "domain foreign function language large parameter procedure routine sequence tablespace type");
 
     private final TokenStream tokens;
     private final RoleParser roles;
     private final Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+    private boolean hasConnect;
     private final Set<String> rowPrivileges = new HashSet<>();
     private final List<String> columnNames = new ArrayList<>();
 
@@ -106,8 +107,14 @@ final class GrantParser {
             throw tokens.createUnsupportedError("a default privilege on other objects than TABLES");
         }
         GrantTarget target = futureRelations != null ? futureRelations : parseTarget();
-        Set<Privilege> validPrivileges =
-                target instanceof AccountStatement.Schemas ? Privilege.OF_SCHEMA : Privilege.OF_RELATION;
+        Set<Privilege> validPrivileges = switch (target) {
+            case AccountStatement.Database _ -> Set.of(Privilege.CREATE);
+            case AccountStatement.Schemas _ -> Privilege.OF_SCHEMA;
+            default -> Privilege.OF_RELATION;
+        };
+        if (hasConnect && !(isGrant && target instanceof AccountStatement.Database)) {
+            throw tokens.createUnsupportedError("restricting CONNECT, which every role with LOGIN has,");
+        }
         if (!validPrivileges.containsAll(privileges)
                 || (!columnNames.isEmpty() && !(target instanceof AccountStatement.Relations))) {
             throw SqlState.INVALID_GRANT_OPERATION.toException(
@@ -126,13 +133,21 @@ final class GrantParser {
         if (tokens.peek(1).isIdentifier() && tokens.accept("schema")) {
             return new AccountStatement.Schemas(parseNames());
         }
+        if (tokens.peek(1).isIdentifier() && tokens.accept("database")) {
+            String name = tokens.parseIdentifier().name();
+            if (!name.equals(QueryParser.DATABASE_NAME)) {
+                throw SqlState.INVALID_CATALOG_NAME.toException("database \"%s\" does not exist", name);
+            }
+            return new AccountStatement.Database();
+        }
         if (tokens.isAt("all")
                 || (tokens.peek(1).isIdentifier() && tokens.peek().isKeywordIn(OTHER_OBJECTS))) {
-            throw tokens.createUnsupportedError("a privilege on other objects than tables, views and schemas");
+            throw tokens.createUnsupportedError(
+                    "a privilege on other objects than tables, views, schemas and the database");
         }
         tokens.accept("table");
         return new AccountStatement.Relations(tokens.parseList(
-                new DefinitionParser(tokens, new QueryParser(tokens, new ShapeBuilder()))::parsePublicTableName));
+                new DefinitionParser(tokens, new QueryParser(tokens, new ShapeBuilder()))::parseRelationName));
     }
 
     /** No grant depends on another, so CASCADE and RESTRICT have no effect. */
@@ -155,6 +170,8 @@ final class GrantParser {
             } else {
                 privileges.add(Privilege.READ);
             }
+        } else if (tokens.accept("connect")) {
+            hasConnect = true;
         } else if (keyword.isKeywordIn(ROW_PRIVILEGES)) {
             rowPrivileges.add(tokens.next().text());
         } else if (tokens.acceptAny("write", "admin") || tokens.acceptAny("create", "usage")) {

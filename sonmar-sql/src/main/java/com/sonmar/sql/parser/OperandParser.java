@@ -41,7 +41,7 @@ final class OperandParser {
     private static final int MAX_PARAMETER_NUMBER = 65_535;
     private static final List<String> INTERVAL_PARAMETERS =
             List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
-    private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema", "sonmar");
+
     private static final Pattern INTEGER = Pattern.compile("\\s*[-+]?\\d+\\s*");
 
     private final TokenStream tokens;
@@ -356,9 +356,7 @@ final class OperandParser {
 
     private static String getTableQualifier(List<String> parts, int offset) {
         FromItem.TableReference table = QueryParser.toTableReference(parts, offset);
-        return table.isInPublicSchema() || SYSTEM_SCHEMAS.contains(table.schema())
-                ? table.name()
-                : String.join(".", parts);
+        return table.toRelationName().toString();
     }
 
     private ExpressionNode parseTypedLiteral() {

@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.SchemaCommand;
@@ -8,6 +9,7 @@ import com.sonmar.sql.statement.SchemaCommand.Action;
 import com.sonmar.sql.statement.SchemaCommand.RelationKind;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +46,13 @@ final class SchemaCommandParser {
             if (acceptKeywords("alter " + keywords)) {
                 boolean ifExists = tokens.acceptSequence("if", "exists");
                 tokens.accept("only");
-                String name = definitions.parsePublicTableName();
+                String name = definitions.parseRelationName();
+                if (tokens.acceptSequence("set", "schema")) {
+                    RelationName newName = new RelationName(
+                            parseName(), RelationName.decode(name).name());
+                    return new SchemaCommand.Alter(
+                            kind, name, ifExists, List.of(new SchemaCommand.RenameRelation(newName.encode())));
+                }
                 return new SchemaCommand.Alter(
                         kind,
                         name,
@@ -52,16 +60,26 @@ final class SchemaCommandParser {
                         tokens.accept("rename") ? List.of(parseRename()) : tokens.parseList(this::parseAction));
             }
             if (acceptKeywords("comment on " + keywords)) {
-                return new SchemaCommand.SetComment(kind, definitions.parsePublicTableName(), null, parseCommentText());
+                return new SchemaCommand.SetComment(kind, definitions.parseRelationName(), null, parseCommentText());
             }
         }
         if (tokens.acceptSequence("comment", "on", "column")) {
-            if (tokens.peek(3).matches(".")) {
-                tokens.acceptSequence("public", ".");
-            }
-            String name = parseName();
-            tokens.expect(".");
-            return new SchemaCommand.SetComment(null, name, tokens.parseLabel(), parseCommentText());
+            int offset = tokens.getOffset();
+            List<String> parts = new ArrayList<>(List.of(parseName()));
+            do {
+                tokens.expect(".");
+                parts.add(tokens.parseLabel());
+            } while (tokens.isAt("."));
+            String column = parts.removeLast();
+            return new SchemaCommand.SetComment(
+                    null,
+                    QueryParser.toTableReference(parts, offset).toRelationName().encode(),
+                    column,
+                    parseCommentText());
+        }
+        if (tokens.acceptSequence("drop", "schema")) {
+            boolean ifExists = tokens.acceptSequence("if", "exists");
+            return new SchemaCommand.DropSchema(tokens.parseList(this::parseName), ifExists, parseCascade());
         }
         if (tokens.accept("truncate")) {
             return parseTruncate();
@@ -80,7 +98,7 @@ final class SchemaCommandParser {
             tokens.expect("materialized");
             tokens.expect("view");
             tokens.accept("concurrently");
-            String name = definitions.parsePublicTableName();
+            String name = definitions.parseRelationName();
             skipDataClause();
             return new SchemaCommand.RefreshMaterializedView(name);
         }
@@ -129,7 +147,7 @@ final class SchemaCommandParser {
             parseName();
         }
         tokens.expect("on");
-        String table = definitions.parsePublicTableName();
+        String table = definitions.parseRelationName();
         if (tokens.accept("using")) {
             parseName();
         }
@@ -147,7 +165,7 @@ final class SchemaCommandParser {
     }
 
     private SchemaCommand.CreateView parseCreateView(boolean orReplace, Runnable optionParser) {
-        String name = definitions.parsePublicTableName();
+        String name = definitions.parseRelationName();
         List<String> columnNames = tokens.parseOptionalIdentifierList().stream()
                 .map(Identifier::name)
                 .toList();
@@ -218,7 +236,7 @@ final class SchemaCommandParser {
     }
 
     private List<String> parseNames() {
-        return tokens.parseList(definitions::parsePublicTableName).stream()
+        return tokens.parseList(definitions::parseRelationName).stream()
                 .distinct()
                 .toList();
     }

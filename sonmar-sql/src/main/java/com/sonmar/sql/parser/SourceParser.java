@@ -13,8 +13,11 @@ record SourceParser(TokenStream tokens) {
         if (tokens.acceptSequence("create", "kafka", "source")) {
             String name = tokens.parseIdentifier().name();
             tokens.expect("into");
-            tokens.acceptSequence("public", ".");
-            return new SourceCommand.Create(name, tokens.parseIdentifier().name(), parseOptions("with"));
+            String tableName = new QueryParser(tokens, new ShapeBuilder())
+                    .parseTableName()
+                    .toRelationName()
+                    .encode();
+            return new SourceCommand.Create(name, tableName, parseOptions("with"));
         }
         if (tokens.acceptSequence("alter", "kafka", "source")) {
             return new SourceCommand.Alter(tokens.parseIdentifier().name(), parseOptions("set"));

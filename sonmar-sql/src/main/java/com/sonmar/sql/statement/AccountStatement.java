@@ -77,10 +77,26 @@ public sealed interface AccountStatement {
 
     record AllRelations(List<String> schemaNames) implements GrantTarget {}
 
+    record Database() implements GrantTarget {}
+
     record Schemas(List<String> names) implements GrantTarget {}
 
     /** Empty {@code schemaNames} stand for every schema. */
     record FutureRelations(List<String> creatorNames, List<String> schemaNames) implements GrantTarget {}
+
+    record CreateSchema(String name, boolean ifNotExists, String ownerName) implements AccountStatement {
+        @Override
+        public String getTag() {
+            return "CREATE SCHEMA";
+        }
+    }
+
+    record SetSchemaOwner(String name, String ownerName) implements AccountStatement {
+        @Override
+        public String getTag() {
+            return "ALTER SCHEMA";
+        }
+    }
 
     record ReassignOwned(List<String> oldOwnerNames, String newOwnerName) implements AccountStatement {
         @Override

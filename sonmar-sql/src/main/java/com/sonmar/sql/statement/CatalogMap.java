@@ -22,14 +22,15 @@ public enum CatalogMap implements SessionValue {
     DEFINITIONS,
     /** PostgreSQL's privilege names, joined with commas, by {@code roleOid/relationOid}. */
     PRIVILEGES,
-    /** A boolean, by user name. */
-    SUPERUSERS,
+
     /** {@code MEMBER} and, if the privileges are inherited, {@code USAGE}, by {@code memberName/roleOid}. */
     MEMBERSHIPS,
-    /** Like {@link #PRIVILEGES}, by {@code roleName/schemaOid}. */
+    /** Like {@link #PRIVILEGES}, by {@code roleName/schemaOid}. Whether the role may create schemas, by {@code roleName/database}. */
     SCHEMA_PRIVILEGES,
     /** {@code SELECT}, by {@code roleName/relationOid}, and by that with {@code /columnName} or {@code /columnNumber}. */
     COLUMN_PRIVILEGES,
+    /** The names of the existing schemas of {@code search_path}, joined with a newline, under the key {@code names}. */
+    SEARCH_PATH,
     /** By lower-case name. */
     SETTINGS
 }

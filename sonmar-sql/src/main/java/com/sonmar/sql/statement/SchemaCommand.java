@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that changes the catalog and is checked against the version that it changes. */
+/**
+ * A statement that changes the catalog and is checked against the version that it changes. The names of its relations are encoded
+ * {@link com.sonmar.common.schema.RelationName}s, until the session replaces them by the stored ones.
+ */
 public sealed interface SchemaCommand extends Command {
     String getTag();
 
@@ -27,6 +30,13 @@ public sealed interface SchemaCommand extends Command {
         @Override
         public String getTag() {
             return "DROP " + kind.getKeywords();
+        }
+    }
+
+    record DropSchema(List<String> names, boolean ifExists, boolean cascade) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "DROP SCHEMA";
         }
     }
 
@@ -51,10 +61,6 @@ public sealed interface SchemaCommand extends Command {
             List<String> columnNames,
             String sql,
             @Nullable String timeZone) implements SchemaCommand {
-        /** Returns this command as a session with {@code sessionTimeZone} runs it. */
-        public CreateView withTimeZone(String sessionTimeZone) {
-            return new CreateView(name, orReplace, columnNames, sql, sessionTimeZone);
-        }
 
         @Override
         public String getTag() {

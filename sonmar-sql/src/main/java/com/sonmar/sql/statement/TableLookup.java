@@ -1,15 +1,35 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
 import java.util.Optional;
 
-/** The relations of one catalog version. */
+/** The relations of one catalog version, by their stored names. */
 @FunctionalInterface
 public interface TableLookup {
     Optional<TableDefinition> findTable(String name);
+
+    /** Returns the stored name of the relation that {@code name} denotes, or else a name that no relation has. */
+    default String resolveName(RelationName name) {
+        return name.toStoredName();
+    }
+
+    /** Returns the stored name that a new relation {@code name} gets, or throws SQLSTATE 3F000. */
+    default String resolveNewName(RelationName name) {
+        if (!name.isPublicOrUnqualified()) {
+            throw SqlState.INVALID_SCHEMA_NAME.toException("schema \"%s\" does not exist", name.schema());
+        }
+        return name.name();
+    }
+
+    default RelationName splitName(String storedName) {
+        return new RelationName(Schema.PUBLIC.name(), storedName);
+    }
 
     default Optional<TableDefinition> findTableById(long id) {
         return Optional.empty();

@@ -1,5 +1,6 @@
 package com.sonmar.sql.syntax;
 
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.execution.plan.JoinType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,8 @@ public sealed interface FromItem {
             @Nullable String schema,
             String name,
             @Nullable Alias alias) implements FromItem {
-        /** The only schema of tables. */
-        public static final String PUBLIC_SCHEMA = "public";
-
-        public boolean isInPublicSchema() {
-            return schema == null || schema.equals(PUBLIC_SCHEMA);
+        public RelationName toRelationName() {
+            return new RelationName(schema, name);
         }
     }
 

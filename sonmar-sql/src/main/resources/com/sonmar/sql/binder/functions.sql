@@ -117,7 +117,7 @@ has_schema_privilege($1::text, $2::regnamespace, $3::text) RETURN
         lookup($1 || '/' || $2::oid, 'SCHEMA_PRIVILEGES'), left($1 || $2::oid, 0)), ',');
 has_schema_privilege($1::regnamespace, $2::text) RETURN has_schema_privilege(current_user, $1, $2);
 has_database_privilege($1::text, $2::text, $3::text) RETURN
-    $2 = current_database() AND ($3 ~* 'connect' OR lookup($1, 'SUPERUSERS')::boolean);
+    $2 = current_database() AND ($3 ~* 'connect' OR lookup($1 || '/database', 'SCHEMA_PRIVILEGES')::boolean);
 pg_has_role($1::text, $2::text, $3::text) RETURN
     regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
         lookup($1 || '/' || quote_ident($2)::regrole::oid, 'MEMBERSHIPS'), left($1 || $2, 0)), ',');
@@ -127,7 +127,10 @@ pg_has_role($1::oid, $2::text) RETURN pg_has_role(pg_get_userbyid($1), $2);
 has_database_privilege($1::text, $2::text) RETURN has_database_privilege(current_user, $1, $2);
 
 -- The server
-current_schemas($1::boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] WHEN NOT $1 THEN ARRAY['public'] END;
+current_schema() RETURN (current_schemas(false))[1];
+current_schemas($1::boolean) RETURN CASE WHEN $1 AND NOT 'pg_catalog' = ANY (string_to_array(lookup('names', 'SEARCH_PATH'), E'\n'))
+    THEN array_prepend('pg_catalog', string_to_array(lookup('names', 'SEARCH_PATH'), E'\n'))
+    WHEN $1 IS NOT NULL THEN string_to_array(lookup('names', 'SEARCH_PATH'), E'\n') END;
 current_setting($1::text) RETURN current_setting($1, false);
 current_setting($1::text, $2::boolean) RETURN coalesce(lookup(lower($1), 'SETTINGS'),
     CASE WHEN NOT $2 THEN "raise error"('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"') END);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -55,7 +56,11 @@ class SqlParserTest {
                         new Deallocate("p"),
                         new Deallocate(null),
                         new Discard(DiscardTarget.ALL),
-                        new SchemaCommand.Drop(SchemaCommand.RelationKind.TABLE, List.of("a", "b"), true, true));
+                        new SchemaCommand.Drop(
+                                SchemaCommand.RelationKind.TABLE,
+                                List.of("a", new RelationName("public", "b").encode()),
+                                true,
+                                true));
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Roles, owners, grants and row policies. What PostgreSQL also has is compared with it. */
+/** Roles, owners, grants, row policies and schemas. What PostgreSQL also has is compared with it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AccessControlTest {
     private static final String DENIED = "42501";
@@ -54,6 +54,30 @@ class AccessControlTest {
                 "\\d notes");
         assertThat(SERVERS.compareWithPsql(directory, commands))
                 .contains("{analysts}", "bob=arwdDxt/ann", "readers=r/sonmar", "statement_timeout=5min");
+    }
+
+    @Test
+    @Order(3)
+    void givesPostgresOutcomesInSchemas() throws Exception {
+        SERVERS.compareScript("schema-statements.sql");
+        assertThat(sendAs("sonmar", "/iceberg/v1/namespaces/work/tables/copied"))
+                .isEqualTo(200);
+        assertThat(sendAs("sonmar", "/iceberg/v1/namespaces/public/tables/copied_new"))
+                .isEqualTo(404);
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("CALL sonmar.tier('work.items')");
+            assertThat(admin.queryValue("SELECT pg_get_viewdef('work.origins')"))
+                    .contains("FROM work.items w JOIN public.items p");
+        }
+    }
+
+    @Test
+    @Order(4)
+    @OutsidePrograms.Required
+    void listsSchemasInPsql(@TempDir Path directory) throws Exception {
+        List<String> commands =
+                List.of("\\dn+ (work|carl)", "\\dt work.*", "\\d work.items", "SET search_path = work;", "\\d");
+        assertThat(SERVERS.compareWithPsql(directory, commands)).contains("carl=U/dora", "items_pkey");
     }
 
     @Test

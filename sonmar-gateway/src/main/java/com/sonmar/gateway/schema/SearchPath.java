@@ -1,0 +1,87 @@
+package com.sonmar.gateway.schema;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Preconditions;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.RelationName;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.metadata.Catalog;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** The schemas in which a session looks for an unqualified name, in order. Some may not exist. */
+public record SearchPath(List<String> schemaNames) {
+    public static final SearchPath DEFAULT = new SearchPath(List.of(Schema.PUBLIC.name()));
+
+    private static final String ITEM = "\"((?:[^\"]|\"\")*+)\"|([^\",\\s]++)";
+    private static final Pattern ITEM_PATTERN = Pattern.compile(ITEM);
+    private static final Pattern LIST_PATTERN =
+            Pattern.compile("\\s*+(?:(?:%s)\\s*+(?:,\\s*+(?=\\S)|$))*+".formatted(ITEM));
+
+    /** Returns {@code value}, or throws IllegalArgumentException unless it is a list of identifiers. */
+    public static String checkValue(String value) {
+        Preconditions.checkArgument(LIST_PATTERN.matcher(value).matches(), "expected names separated by commas");
+        return value;
+    }
+
+    /** Returns the path that the setting's {@code value} means to a role. It omits the schemas on which that lacks USAGE. */
+    public static SearchPath parseValue(String value, Permissions permissions) {
+        if (value.equals(Schema.PUBLIC.name())) {
+            return DEFAULT;
+        }
+        return new SearchPath(ITEM_PATTERN
+                .matcher(value)
+                .results()
+                .map(item ->
+                        item.group(1) != null ? item.group(1).replace("\"\"", "\"") : Ascii.toLowerCase(item.group(2)))
+                .map(name -> name.equals("$user") ? permissions.user().getCurrentName() : name)
+                .filter(name -> !name.equals("sonmar"))
+                .filter(name -> permissions
+                        .catalog()
+                        .findSchema(name)
+                        .map(schema -> permissions.hasSchemaPrivilege(schema, Privilege.USAGE))
+                        .orElse(true))
+                .distinct()
+                .toList());
+    }
+
+    /** Returns the stored name of the relation that {@code name} denotes, or else a name that no relation has. */
+    public String resolveName(RelationName name, Catalog catalog) {
+        String missingName = null;
+        for (String schema : name.schema() == null ? schemaNames : List.of(name.schema())) {
+            if (catalog.findSchema(schema).isPresent()) {
+                String storedName = new RelationName(schema, name.name()).toStoredName();
+                if (catalog.hasRelation(storedName)) {
+                    return storedName;
+                }
+                missingName = missingName == null ? storedName : missingName;
+            }
+        }
+        if (missingName != null) {
+            return missingName;
+        }
+        // No schema has this name, but a relation of public may be called so.
+        String qualifiedName = Objects.requireNonNullElse(name.schema(), "pg_catalog") + "." + name.name();
+        return catalog.hasRelation(qualifiedName) ? name.encode() + '\0' : qualifiedName;
+    }
+
+    /** Returns the stored name that a new relation {@code name} gets. */
+    public String resolveNewName(RelationName name, Catalog catalog) {
+        Schema schema = name.schema() != null
+                ? catalog.getSchema(name.schema())
+                : schemaNames.stream()
+                        .flatMap(candidate -> catalog.findSchema(candidate).stream())
+                        .findFirst()
+                        .orElseThrow(() ->
+                                SqlState.INVALID_SCHEMA_NAME.toException("no schema has been selected to create in"));
+        String storedName = new RelationName(schema.name(), name.name()).toStoredName();
+        if (!catalog.getSchemaOf(storedName).equals(schema)) {
+            throw SqlState.INVALID_NAME.toException(
+                    "the name \"%s\" in schema public cannot start with a schema's name and a period", storedName);
+        }
+        return storedName;
+    }
+}
