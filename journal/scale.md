@@ -341,3 +341,13 @@ before. So a worker downloads about five times what it keeps.
 **`bench load` loses its merged report if one query for a part's report times out.** Part 1 fetched them during the second run's first fault. The other parts' histograms were merged from `bench_values`.
 
 **Some panels never recovered.** From 120 s after the SIGKILL, outside the periods of refusals, the failures of each 5 s grew by about 3, and after the log node's pause by about 20. The suspect is that panels with new literals got no answer.
+
+## Fifth attempt: 96 cores
+
+### Questions
+
+One machine cannot answer these: 32 cores are full at 1M changes a second, and the ten-minute window at 3M does not fit their memory.
+
+1. Do 96 cores serve the dashboards and 40 analysts at 3M changes a second, now that every write passes the commit shard? If not, which role limits them?
+2. With a full window, how many panels fail when a worker or a gateway is killed, or a log node is paused, and when each returns?
+3. How does ingest grow with the log nodes, and what flattened it at 4.5M changes a second?
