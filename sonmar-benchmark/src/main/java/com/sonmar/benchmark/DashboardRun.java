@@ -153,6 +153,10 @@ final class DashboardRun implements AutoCloseable {
         return ingest;
     }
 
+    QueryClient getClient() {
+        return client;
+    }
+
     List<Sample> getSamples() {
         return client.getSamples();
     }

@@ -7,7 +7,7 @@ import com.sonmar.benchmark.target.TemporaryCluster;
 import java.time.Duration;
 
 /** What is measured once the history is loaded and ingest has caught up. */
-public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, LongTail, Overload {
+public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, LongTail, NewLiterals, Overload {
     /** A running Sonmar cluster and its client. */
     record Cluster(TemporaryCluster nodes, SonmarTarget target) {}
 

@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
             DashboardCommands.Dashboards.class,
             DashboardCommands.FailoverCommand.class,
             DashboardCommands.LongTailCommand.class,
+            DashboardCommands.NewLiteralsCommand.class,
             OverloadCommand.class,
             BenchCommand.Ingest.class,
             ClusterLoadCommands.Prepare.class,

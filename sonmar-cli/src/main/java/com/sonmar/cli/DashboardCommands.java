@@ -4,6 +4,7 @@ import com.sonmar.benchmark.DashboardBenchmark;
 import com.sonmar.benchmark.Failover;
 import com.sonmar.benchmark.FixedRate;
 import com.sonmar.benchmark.LongTail;
+import com.sonmar.benchmark.NewLiterals;
 import com.sonmar.benchmark.RateSearch;
 import com.sonmar.benchmark.clickhouse.ClickHouseTarget;
 import com.sonmar.benchmark.data.Dataset;
@@ -272,6 +273,30 @@ final class DashboardCommands {
             List<Table> pausedTables = tables.isEmpty() ? List.of(Table.values()) : tables;
             return new DashboardBenchmark(
                             new LongTail(toOptions(), pauseDuration, pausedTables, restartsWorker, console))
+                    .runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS), DashboardBenchmark.Workload.STANDARD);
+        }
+    }
+
+    @Command(
+            name = "new-literals",
+            description =
+                    "Open panels over dense history for ever new stores, also after a restart. The figures are their p50 and p99.")
+    static final class NewLiteralsCommand extends DashboardWorkload {
+        NewLiteralsCommand() {
+            super(Duration.ofSeconds(30));
+            history = DashboardBenchmark.History.DENSE;
+            scale = 0.01;
+            changeRate = 330.0;
+            queryRate = 24;
+            warmUp = Duration.ofMinutes(3);
+            checkCount = 3;
+        }
+
+        @Override
+        boolean runWorkload(Console console) {
+            long maxSeconds = warmUp.plus(duration.multipliedBy(2)).plusSeconds(10).toSeconds();
+            checkRange("--query-rate", queryRate, 1, NewLiterals.countPanels() / maxSeconds);
+            return new DashboardBenchmark(new NewLiterals(toOptions(), console))
                     .runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS), DashboardBenchmark.Workload.STANDARD);
         }
     }

@@ -105,6 +105,18 @@ public final class PanelTemplates {
 
     private PanelTemplates() {}
 
+    /** Returns the panels that read more than the last ten minutes of the events. */
+    public static List<Panel> listHistoryPanels() {
+        return ALL.stream()
+                .filter(panel -> panel.table() == Table.EVENTS
+                        && switch (panel.timeScope()) {
+                            case TimeScope.Window(int minutes) -> minutes > TimeScope.HolidayHours.LIVE_MINUTES;
+                            case TimeScope.Series(int minutes, int _) -> minutes > TimeScope.HolidayHours.LIVE_MINUTES;
+                            default -> true;
+                        })
+                .toList();
+    }
+
     private static Panel createRecent(QueryClass queryClass, int minutes, Measure... measures) {
         return Panel.create(queryClass, Table.EVENTS, new TimeScope.Window(minutes), measures);
     }

@@ -103,7 +103,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Stops all nodes, runs {@code action} and starts them again. */
-    void runStopped(Runnable action) {
+    public void runStopped(Runnable action) {
         getProcesses().close();
         action.run();
         cluster = LocalCluster.startOwned(getClusterDirectory(), new ClusterOptions());
