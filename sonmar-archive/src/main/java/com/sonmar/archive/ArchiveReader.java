@@ -239,17 +239,7 @@ public final class ArchiveReader {
             Consumer<Batch> consumer) {
         RoaringBitmap deleted = loadDeletedRows(file);
         for (RowGroup rowGroup : listRowGroups(table, file, bounds)) {
-            readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> {
-                if (!deleted.intersects(
-                        rows.firstRow(), (long) rows.firstRow() + rows.batch().rowCount())) {
-                    consumer.accept(rows.batch());
-                    return;
-                }
-                int[] liveRows = IntStream.range(0, rows.batch().rowCount())
-                        .filter(row -> !deleted.contains(rows.firstRow() + row))
-                        .toArray();
-                consumer.accept(rows.batch().select(liveRows, liveRows.length));
-            });
+            readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> consumer.accept(rows.selectLiveRows(deleted)));
         }
     }
 

@@ -140,8 +140,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 committer,
                 locations,
                 this,
-                SummaryLimits.create(
-                        context.writerPool(), context.settings().get(TieringSettings.SUMMARY_MAX_CELL_FRACTION)));
+                SummaryLimits.create(context.writerPool(), context.settings()));
         collector = context.createCollector(
                 tableId,
                 () -> runLocked(

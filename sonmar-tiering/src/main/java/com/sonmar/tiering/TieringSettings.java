@@ -56,8 +56,12 @@ public final class TieringSettings {
 
     public static final Setting<Double> SUMMARY_MAX_CELL_FRACTION = Setting.ofFraction(
             "summary.max-cell-fraction",
-            0.02,
-            "A summary is created only if it has at most this many cells for each row of a sample.");
+            0.05,
+            "Queries get a summary only if it has at most this many cells for each row of their times.");
+    public static final Setting<Double> SUMMARY_MAX_SIZE_FRACTION = Setting.ofFraction(
+            "summary.max-size-fraction",
+            0.05,
+            "The summaries that queries demand gain no further times once their files exceed this fraction of the table's size, and 64 MiB.");
 
     public static final List<Setting<?>> ALL = List.of(
             INTERVAL,
@@ -70,7 +74,7 @@ public final class TieringSettings {
             RETENTION_INTERVAL,
             PURGE_DELAY,
             SWEEP_INTERVAL,
-            SUMMARY_MAX_CELL_FRACTION);
+            SUMMARY_MAX_SIZE_FRACTION, SUMMARY_MAX_CELL_FRACTION);
 
     private TieringSettings() {}
 }

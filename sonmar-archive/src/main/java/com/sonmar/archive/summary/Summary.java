@@ -76,6 +76,11 @@ public record Summary(SummaryDefinition definition, boolean declared, List<Integ
                         .toList());
     }
 
+    /** Returns a summary of the same shape, without cells. */
+    public Summary copyShape(boolean isDeclared) {
+        return createEmpty(definition, isDeclared, grains.stream().map(Grain::bucketMicros));
+    }
+
     /** Returns whether {@code other} has the same definition and bucket lengths. An index has at most one such summary. */
     public boolean hasSameShape(Summary other) {
         return definition.equals(other.definition) && grains.size() == other.grains.size();

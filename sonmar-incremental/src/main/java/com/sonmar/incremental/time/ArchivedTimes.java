@@ -53,7 +53,7 @@ public record ArchivedTimes(TableDefinition table, List<ArchiveFile> files, Time
                 .toList();
     }
 
-    private ArchivedTimes restrictTo(TimeRanges part) {
+    public ArchivedTimes restrictTo(TimeRanges part) {
         TimeRanges selected = times.intersect(part);
         return new ArchivedTimes(
                 table,

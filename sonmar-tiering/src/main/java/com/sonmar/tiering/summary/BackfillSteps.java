@@ -15,13 +15,12 @@ import java.util.function.LongFunction;
 /** Divides times into steps of bounded size, latest first, without listing the files of all of them. */
 final class BackfillSteps {
     private static final int GROWTH_FACTOR = 2;
-    private static final long SAMPLED_ROW_COUNT = 2L * DataFileWriter.MAX_ROW_COUNT;
 
     private BackfillSteps() {}
 
     /** Returns the latest of {@code times}, which are whole minutes: about {@code rowCount} rows, or a minute if that has more. */
     static TimeRanges findStep(ArchiveSnapshot snapshot, TimeRanges times, long rowCount) {
-        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        long nowMicros = readClockMicros();
         long end = Math.min(
                 times.getEnd(times.getRangeCount() - 1), nowMicros / SummaryTimes.MINUTE * SummaryTimes.MINUTE);
         LongFunction<TimeRanges> selectMinutes =
@@ -57,8 +56,12 @@ final class BackfillSteps {
         }
     }
 
-    /** Returns enough of {@code times} to estimate the size of a summary. */
-    static TimeRanges findFirstRows(ArchiveSnapshot snapshot, TimeRanges times) {
-        return findStep(snapshot, times, SAMPLED_ROW_COUNT * GROWTH_FACTOR);
+    /** Returns the length of the part of {@code times} that is not in the future. */
+    static long getPastLength(TimeRanges times) {
+        return times.intersect(TimeRanges.of(TimeRanges.MIN_TIME, readClockMicros())).getLength();
+    }
+
+    static long readClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

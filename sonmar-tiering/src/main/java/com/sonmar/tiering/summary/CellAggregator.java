@@ -1,5 +1,13 @@
 package com.sonmar.tiering.summary;
 
+import com.sonmar.archive.FileBatch;
+import com.sonmar.common.concurrent.Futures;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import org.roaringbitmap.RoaringBitmap;
+import java.util.concurrent.Semaphore;
+import com.sonmar.common.concurrent.TaskGroup;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -7,6 +15,7 @@ import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.IntegerRange;
+import com.sonmar.archive.RowGroup;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -35,6 +44,7 @@ import java.util.stream.Stream;
 /** Computes the cells of data files, with at most {@code maxBytes} for each file. */
 record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
+    private static final int MAX_FETCH_COUNT = 8;
 
     /** The rows at {@code times} to aggregate into the buckets of {@code cells}. */
     record Target(CellTable cells, TimeRanges times) {
@@ -45,16 +55,27 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
         }
     }
 
-    /** Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. */
+    /**
+     * Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. As many
+     * further files are fetched meanwhile.
+     */
     void addRows(TableDefinition table, List<ArchiveFile> files, List<Target> targets, int threadCount) {
-        TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
-        for (List<ArchiveFile> group : Lists.partition(SummaryTimes.selectFiles(files, times), threadCount)) {
-            pool.runJobs(group, file -> aggregateFile(table, file, targets, times));
+        Semaphore threads = new Semaphore(threadCount);
+        try (TaskGroup tasks = new TaskGroup(2 * threadCount)) {
+            for (ArchiveFile file : files) {
+                List<Target> fileTargets = targets.stream()
+                        .filter(target -> target.times.overlaps(
+                                file.sortRange().min(), file.sortRange().max()))
+                        .toList();
+                if (!fileTargets.isEmpty()) {
+                    tasks.submit(() -> addFile(table, file, fileTargets, threads));
+                }
+            }
+            tasks.awaitCompletion();
         }
     }
 
-    private ArchiveFile aggregateFile(TableDefinition table, ArchiveFile file, List<Target> targets, TimeRanges times) {
-
+    private void addFile(TableDefinition table, ArchiveFile file, List<Target> targets, Semaphore threads) {
         List<Integer> columns = Stream.concat(
                         Stream.of(requireNonNull(table.timeColumn())),
                         targets.stream()
@@ -63,18 +84,35 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                                 .map(field -> field.findIndex(table)))
                 .distinct()
                 .toList();
+        TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
+        RoaringBitmap deletedRows = reader.loadDeletedRows(file);
+        List<Iterator<FileBatch>> rowGroups = TaskGroup.mapConcurrently(
+                reader.listRowGroups(table, file, TimeColumn.toBounds(table, times)),
+                MAX_FETCH_COUNT,
+                rowGroup -> reader.readRowGroup(table, file, rowGroup, columns));
+        Iterator<Batch> batches =
+                Iterators.transform(Iterators.concat(rowGroups.iterator()), rows -> rows.selectLiveRows(deletedRows));
+        try {
+            threads.acquire();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            pool.runJob(() -> aggregateRows(file, columns, batches, targets));
+        } finally {
+            threads.release();
+        }
+    }
+
+    private ArchiveFile aggregateRows(
+            ArchiveFile file, List<Integer> columns, Iterator<Batch> batches, List<Target> targets) {
         MemoryBudget budget = new MemoryBudget(maxBytes);
         List<FragmentExecutor> executors = targets.stream()
                 .map(target -> createExecutor(target, file, columns, budget))
                 .toList();
         List<Consumer<Batch>> sinks =
                 executors.stream().map(FragmentExecutor::createSink).toList();
-        reader.readLiveRows(
-                table,
-                file,
-                TimeColumn.toBounds(table, times),
-                columns,
-                rows -> sinks.forEach(sink -> sink.accept(rows)));
+        batches.forEachRemaining(rows -> sinks.forEach(sink -> sink.accept(rows)));
         for (int index = 0; index < targets.size(); index++) {
             executors.get(index).finish(Runnable::run).forEach(targets.get(index)::addCells);
         }

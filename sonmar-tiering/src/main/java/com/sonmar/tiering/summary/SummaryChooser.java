@@ -1,127 +1,128 @@
 package com.sonmar.tiering.summary;
 
-import static java.util.Objects.requireNonNull;
-
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.incremental.time.ArchivedTimes;
+import java.util.ArrayList;
+import java.util.function.BiPredicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import com.sonmar.archive.ArchiveFile;
-import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.archive.summary.Summary;
-import com.sonmar.archive.summary.SummaryDemand;
-import com.sonmar.archive.summary.SummaryIndex;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.incremental.summary.CellLayout;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.incremental.time.ArchivedTimes;
-import com.sonmar.incremental.time.TimeRanges;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
+import java.time.Duration;
+import java.util.function.Function;
 import java.util.HashMap;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import com.google.common.collect.Maps;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Stream;
-
+import com.google.common.collect.Streams;
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.archive.summary.SummaryDemand;
+import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.TimeRanges;
+import static java.util.Objects.requireNonNull;
 /** Decides which summary serves each demand of one table. Only {@link #addDemand} is thread-safe. */
 final class SummaryChooser {
     /** The summaries of materialized views do not count. */
     private static final int MAX_SUMMARY_COUNT = 8;
 
-    private static final int MAX_DEMAND_COUNT = 256;
     private static final int MAX_UNION_ATTEMPT_COUNT = 16;
-    private static final int SAMPLED_FILE_COUNT = 2;
+
+    /** Further dimensions slow down each read, so they may take only this part of the limit on cells. */
+    private static final double MAX_UNION_FRACTION = 0.4;
+
+    /** Rounds enlarge summaries beyond their size limit, and at this multiple of it one is dropped. */
+    private static final double MAX_SIZE_FRACTION = 2;
 
     /** A summary that has had no demand for this long gives way to a new one if the table has no room. */
     private static final Duration IDLE_TIMEOUT = Duration.ofDays(1);
 
-    private final CellAggregator aggregator;
-    private final double maxCellFraction;
-    private final Map<Shape, TimeRanges> demands = new ConcurrentHashMap<>();
-    private final Map<SummaryDefinition, Instant> lastDemandTimes = new HashMap<>();
-    private final Cache<Shape, Boolean> rejections = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumSize(MAX_DEMAND_COUNT)
-            .expireAfterWrite(Duration.ofHours(1))
-            .build();
+    private final CellEstimator estimator;
+    private final SummaryLimits limits;
+    private final DemandQueue queue;
 
-    private record Shape(SummaryDefinition definition, long maxBucketMicros) {
-        boolean isServedBy(Summary summary) {
-            return summary.includes(definition, maxBucketMicros);
-        }
-    }
+    /** The demands that are not met yet. Their summaries have no cells, and stand for those of the same shape. */
+    private final Map<DemandQueue.Key, Backfill> assignments = new LinkedHashMap<>();
+
+    private final Map<SummaryDefinition, Instant> lastDemandTimes = new HashMap<>();
+    private final Cache<DemandQueue.Key, Boolean> rejections = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(4L * DemandQueue.MAX_DEMAND_COUNT)
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .build();
 
     /** The {@code times} that {@code summary} lacks. It may be new. */
     record Backfill(Summary summary, TimeRanges times) {}
 
-    SummaryChooser(CellAggregator aggregator, double maxCellFraction) {
-        this.aggregator = aggregator;
-        this.maxCellFraction = maxCellFraction;
+    SummaryChooser(ArchiveReader reader, SummaryLimits limits) {
+        this.limits = limits;
+        estimator = new CellEstimator(reader);
+        queue = new DemandQueue(limits.demandDelay());
     }
 
     void addDemand(SummaryDemand demand) {
-        Shape shape = new Shape(demand.definition(), demand.maxBucketMicros());
-        if (rejections.getIfPresent(shape) == null
-                && (demands.size() < MAX_DEMAND_COUNT || demands.containsKey(shape))) {
-            demands.merge(shape, SummaryTimes.fromRanges(demand.times()), TimeRanges::unite);
-        }
+        queue.addDemand(demand);
     }
 
     boolean hasDemands() {
-        return !demands.isEmpty();
+        return !assignments.isEmpty() || queue.hasDueDemands();
     }
 
-    /** Ignores the present demands that {@code summary} serves for a while. */
+    /** Ignores the present demands that are assigned to {@code summary} for a while. */
     void rejectSummary(Summary summary) {
-        demands.keySet().stream().filter(shape -> shape.isServedBy(summary)).forEach(this::rejectShape);
+        rejectDemands(assignment -> assignment.summary.hasSameShape(summary));
     }
 
-    /** Returns the next work for the demands, and forgets those that are met. {@code index} has no changed days. */
-    Optional<Backfill> findBackfill(ArchiveSnapshot snapshot, SummaryIndex index) {
-        demands.keySet().removeIf(shape -> !shape.definition.matchesTable(snapshot.getTable()));
-        Map<Shape, TimeRanges> unserved = new HashMap<>();
-        for (Map.Entry<Shape, TimeRanges> demand : Map.copyOf(demands).entrySet()) {
-            Backfill backfill = index.summaries().stream()
-                    .filter(demand.getKey()::isServedBy)
-                    .map(summary ->
-                            new Backfill(summary, demand.getValue().subtract(SummaryTimes.fromRanges(summary.times()))))
-                    .min(Comparator.comparingLong(candidate -> candidate.times.getLength()))
-                    .orElse(null);
-            if (backfill == null) {
-                unserved.put(demand.getKey(), demand.getValue());
-                continue;
-            }
-            lastDemandTimes.put(backfill.summary.definition(), Instant.now());
-            if (!backfill.times.isEmpty()) {
-                return Optional.of(backfill);
-            }
-            demands.remove(demand.getKey(), demand.getValue());
+    /**
+     * Returns the backfills that share the next step, each with its part of the step's times, and forgets the demands that are met.
+     * The demand that lacks the least determines the step. {@code index} has no changed days.
+     */
+    List<Backfill> planStep(ArchiveSnapshot snapshot, SummaryIndex index) {
+        SummaryBudget budget = new SummaryBudget(estimator, limits, snapshot);
+        assignments.values().removeIf(each -> !each.summary.definition().matchesTable(snapshot.getTable()));
+        assignDemands(budget, index);
+        assignments.values().removeIf(each -> findMissingTimes(index, each).isEmpty());
+        if (budget.computeSizeFraction(index.summaries()) > 1) {
+            rejectDemands(_ -> true);
         }
-        while (!unserved.isEmpty()) {
-            Shape widest = Collections.max(
-                    unserved.keySet(),
-                    Comparator.comparingInt((Shape shape) ->
-                                    shape.definition.dimensions().size())
-                            .thenComparing(Shape::toString));
-            TimeRanges times = requireNonNull(unserved.remove(widest));
-            Optional<Summary> summary = hasRoom(index.summaries())
-                            || findIdleSummary(index.summaries()).isPresent()
-                    ? defineSummary(snapshot, index, widest, times, unserved.keySet())
-                    : Optional.empty();
-            if (summary.isPresent()) {
-                return Optional.of(new Backfill(summary.get(), times));
-            }
-            rejectShape(widest);
+        Map<Summary, TimeRanges> timesBySummary = new LinkedHashMap<>();
+        while (timesBySummary.isEmpty() && !assignments.isEmpty()) {
+            ArchivedTimes step = budget.planFirstStep(assignments.values().stream()
+                    .map(each -> findMissingTimes(index, each))
+                    .min(Comparator.comparingLong(BackfillSteps::getPastLength))
+                    .orElseThrow());
+            Function<Backfill, TimeRanges> findPart =
+                    each -> findMissingTimes(index, each).intersect(step.times());
+            rejectDemands(each -> !budget.admitsStep(step.restrictTo(findPart.apply(each)), each.summary));
+            assignments.values().forEach(each -> timesBySummary.merge(each.summary, findPart.apply(each), TimeRanges::unite));
+            timesBySummary.values().removeIf(TimeRanges::isEmpty);
         }
-        return Optional.empty();
+        return timesBySummary.entrySet().stream()
+                .map(entry -> new Backfill(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    /** Returns a demanded summary that another one has replaced, or else the largest one if they far exceed their size limit. */
+    Optional<Summary> findSurplusSummary(ArchiveSnapshot snapshot, List<Summary> summaries) {
+        List<Summary> demanded =
+                summaries.stream().filter(summary -> !summary.declared()).toList();
+        return demanded.stream()
+                .filter(summary -> assignments.values().stream().noneMatch(each -> each.summary.hasSameShape(summary)))
+                .filter(summary -> summaries.stream().anyMatch(other -> isReplacedBy(summary, other)))
+                .findFirst()
+                .or(() -> new SummaryBudget(estimator, limits, snapshot).computeSizeFraction(summaries)
+                                > MAX_SIZE_FRACTION
+                        ? demanded.stream()
+                                .max(Comparator.comparingLong(
+                                        summary -> summary.computeTotals().sizeInBytes()))
+                        : Optional.empty());
     }
 
     static boolean hasRoom(List<Summary> summaries) {
@@ -138,62 +139,159 @@ final class SummaryChooser {
                 .findFirst();
     }
 
-    private void rejectShape(Shape shape) {
-        rejections.put(shape, true);
-        demands.remove(shape);
+    /** Takes the widest demands first, since their summaries serve narrower ones. */
+    private void assignDemands(SummaryBudget budget, SummaryIndex index) {
+        Map<DemandQueue.Key, TimeRanges> demands = queue.takeDueDemands();
+        demands.keySet()
+                .removeIf(key -> rejections.getIfPresent(key) != null
+                        || !key.definition().matchesTable(budget.snapshot().getTable()));
+        for (DemandQueue.Key key : demands.keySet().stream()
+                .sorted(Comparator.comparingInt(each -> -each.definition().dimensions().size()))
+                .toList()) {
+            TimeRanges times = requireNonNull(demands.remove(key));
+            Backfill assigned = assignments.get(key);
+            List<Summary> planned = listPlannedSummaries(index);
+            Optional<Summary> summary = assigned != null
+                    ? Optional.of(assigned.summary)
+                    : findSummary(budget, planned, key, times)
+                            .or(() -> defineSummary(budget, planned, key, times, demands.keySet()));
+            summary.ifPresentOrElse(
+                    chosen -> {
+                        lastDemandTimes.put(chosen.definition(), Instant.now());
+                        assignments.put(
+                                key,
+                                new Backfill(chosen.copyShape(false), assigned == null ? times : times.unite(assigned.times)));
+                    },
+                    () -> rejections.put(key, true));
+        }
     }
 
-    /** A measure adds no cell, so the summary gets all that are in use. It also takes the dimensions of other shapes while it stays small. */
+    /** Returns the summaries with the times that they will have once all assigned demands are met. */
+    private List<Summary> listPlannedSummaries(SummaryIndex index) {
+        List<Summary> planned = new ArrayList<>(index.summaries());
+        for (Backfill assignment : assignments.values()) {
+            Summary current = planned.stream()
+                    .filter(assignment.summary::hasSameShape)
+                    .findFirst()
+                    .orElse(assignment.summary);
+            planned.remove(current);
+            planned.add(current.withCells(SummaryTimes.toRanges(getTimes(current).unite(assignment.times)), current.grains()));
+        }
+        return planned;
+    }
+
+    /** Returns the one of {@code planned} that lacks the least of {@code times}, and can afford them. */
+    private Optional<Summary> findSummary(
+            SummaryBudget budget, List<Summary> planned, DemandQueue.Key key, TimeRanges times) {
+        return planned.stream()
+                .filter(key::isServedBy)
+                .sorted(Comparator.comparingLong(
+                        summary -> times.subtract(getTimes(summary)).getLength()))
+                .filter(summary -> {
+                    TimeRanges missing = times.subtract(getTimes(summary));
+                    if (missing.isEmpty()) {
+                        return true;
+                    }
+                    ArchivedTimes rows = budget.planFirstStep(missing);
+                    return budget.admitsStep(rows, summary) && admitsRounds(budget, planned, rows, summary, missing);
+                })
+                .findFirst();
+    }
+
+    /** A measure adds no cell, so the summary gets all that are in use. It also takes the dimensions of other demands while it stays small. */
     private Optional<Summary> defineSummary(
-            ArchiveSnapshot snapshot, SummaryIndex index, Shape shape, TimeRanges times, Set<Shape> otherShapes) {
-        TimeRanges sampledTimes = BackfillSteps.findFirstRows(snapshot, times);
-        List<ArchiveFile> sample = ArchivedTimes.planFiles(snapshot, sampledTimes).files().stream()
-                .sorted(Comparator.comparingInt(ArchiveFile::rowCount).reversed())
-                .limit(SAMPLED_FILE_COUNT)
-                .toList();
-        for (long bucketMicros : SummaryTimes.BUCKET_LENGTHS) {
-            Predicate<SummaryDefinition> isSmall =
-                    candidate -> hasFewCells(new CellLayout(snapshot.getTable(), candidate), bucketMicros, sample);
-            if (bucketMicros > shape.maxBucketMicros || !isSmall.test(shape.definition)) {
-                continue;
-            }
-            SummaryDefinition definition = SummaryDefinition.create(
-                    shape.definition.dimensions().stream(),
-                    Streams.concat(
-                                    Stream.of(shape.definition),
-                                    otherShapes.stream().map(Shape::definition),
-                                    index.summaries().stream().map(Summary::definition))
-                            .flatMap(other -> other.measures().stream()));
-            for (Shape other : Iterables.limit(otherShapes, MAX_UNION_ATTEMPT_COUNT)) {
-                SummaryDefinition union = definition.unite(other.definition);
-                if (bucketMicros <= other.maxBucketMicros && !union.equals(definition) && isSmall.test(union)) {
-                    definition = union;
-                }
-            }
-            return Optional.of(Summary.createEmpty(
-                    definition, false, SummaryTimes.BUCKET_LENGTHS.stream().filter(length -> length >= bucketMicros)));
+            SummaryBudget budget,
+            List<Summary> planned,
+            DemandQueue.Key key,
+            TimeRanges times,
+            Set<DemandQueue.Key> otherKeys) {
+        if (!hasRoom(planned) && findIdleSummary(planned).isEmpty()) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        ArchivedTimes rows = budget.planFirstStep(times);
+        SummaryDefinition measured = SummaryDefinition.create(
+                key.definition().dimensions().stream(),
+                Streams.concat(
+                                Stream.of(key.definition()),
+                                otherKeys.stream().map(DemandQueue.Key::definition),
+                                planned.stream().map(Summary::definition))
+                        .flatMap(other -> other.measures().stream()));
+        BiPredicate<Summary, Double> isAffordable = (summary, fraction) ->
+                budget.hasFewCells(rows, summary, fraction * limits.maxCellFraction())
+                        && admitsRounds(budget, planned, rows, summary, times);
+        return Stream.of(SummaryTimes.MINUTE, SummaryTimes.HOUR)
+                .filter(bucketMicros -> bucketMicros <= key.maxBucketMicros())
+                .map(bucketMicros -> createSummary(measured, bucketMicros))
+                .filter(summary -> isAffordable.test(summary, 1.0))
+                .findFirst()
+                .map(smallest -> {
+                    long bucketMicros = smallest.grains().getFirst().bucketMicros();
+                    Summary summary = smallest;
+                    for (SummaryDefinition other : otherKeys.stream()
+                            .filter(otherKey -> bucketMicros <= otherKey.maxBucketMicros()
+                                    && planned.stream().noneMatch(otherKey::isServedBy)
+                                    && !otherKey.isServedBy(smallest))
+                            .map(otherKey -> measured.unite(otherKey.definition()))
+                            .distinct()
+                            .limit(MAX_UNION_ATTEMPT_COUNT)
+                            .toList()) {
+                        Summary union = createSummary(summary.definition().unite(other), bucketMicros);
+                        // A dimension that the others determine, as a store does its region, adds no cell.
+                        if (isAffordable.test(union, budget.hasSameKeys(rows, summary, union) ? 1 : MAX_UNION_FRACTION)) {
+                            summary = union;
+                        }
+                    }
+                    return summary;
+                });
     }
 
-    private boolean hasFewCells(CellLayout layout, long bucketMicros, List<ArchiveFile> sample) {
-        CellTable cells = new CellTable(layout, bucketMicros, aggregator.maxBytes(), _ -> {
-            throw SqlState.OUT_OF_MEMORY.toException("the cells of the sample exceed %d bytes", aggregator.maxBytes());
-        });
-        try {
-            aggregator.addRows(
-                    layout.table(), sample, List.of(new CellAggregator.Target(cells, SummaryTimes.SUPPORTED)), 1);
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.OUT_OF_MEMORY) {
-                throw e;
-            }
-            return false;
+    /** Rounds cost little for a summary that only late rows reach. */
+    private static boolean admitsRounds(
+            SummaryBudget budget, List<Summary> planned, ArchivedTimes rows, Summary summary, TimeRanges addedTimes) {
+        return !isOpenEnded(addedTimes)
+                || budget.admitsRounds(
+                        rows,
+                        Stream.concat(
+                                        planned.stream()
+                                                .filter(other -> !other.declared() && isOpenEnded(getTimes(other))),
+                                        Stream.of(summary))
+                                .map(Summary::definition)
+                                .filter(definition -> definition.matchesTable(rows.table()))
+                                .toList(), budget.estimateRowsPerSecond());
+    }
+
+    private static boolean isOpenEnded(TimeRanges times) {
+        return times.contains(SummaryTimes.SUPPORTED.getEnd(0) - 1);
+    }
+
+    /** A summary with fewer dimensions stays, because it is faster to read. */
+    private static boolean isReplacedBy(Summary summary, Summary other) {
+        return !other.hasSameShape(summary)
+                && other.definition().dimensions().equals(summary.definition().dimensions())
+                && other.includes(summary.definition(), summary.grains().getFirst().bucketMicros())
+                && getTimes(summary).subtract(getTimes(other)).isEmpty();
+    }
+
+    private void rejectDemands(Predicate<Backfill> isRejected) {
+        for (DemandQueue.Key key : List.copyOf(Maps.filterValues(assignments, isRejected::test).keySet())) {
+            rejections.put(key, true);
+            assignments.remove(key);
         }
-        return !sample.isEmpty()
-                && cells.getCellCount()
-                        <= maxCellFraction
-                                * sample.stream()
-                                        .mapToLong(ArchiveFile::rowCount)
-                                        .sum();
+    }
+
+    private static TimeRanges findMissingTimes(SummaryIndex index, Backfill assignment) {
+        return index.summaries().stream()
+                .filter(assignment.summary::hasSameShape)
+                .map(SummaryChooser::getTimes)
+                .reduce(assignment.times, TimeRanges::subtract);
+    }
+
+    private static Summary createSummary(SummaryDefinition definition, long minBucketMicros) {
+        return Summary.createEmpty(
+                definition, false, SummaryTimes.BUCKET_LENGTHS.stream().filter(length -> length >= minBucketMicros));
+    }
+
+    private static TimeRanges getTimes(Summary summary) {
+        return SummaryTimes.fromRanges(summary.times());
     }
 }

@@ -1,5 +1,8 @@
 package com.sonmar.tiering.summary;
 
+import java.time.Duration;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.tiering.TieringSettings;
 import com.sonmar.tiering.WriterPool;
 
 /**
@@ -8,16 +11,36 @@ import com.sonmar.tiering.WriterPool;
  * @param maxBytes the heap for the cells of one round, backfill step or merge
  * @param stepRowCount about how many rows a backfill step reads
  * @param maxCellFraction the most cells for each row of a summary that queries demand
+ * @param maxSizeFraction the most bytes of all such summaries for each byte of the table
+ * @param demandDelay how long new demands wait for further ones, with which they may share a summary
  * @param maxOldFileCount how many files of old times a grain has before they move to a page
  * @param maxPageFileCount a page with this many files is not extended
  */
 public record SummaryLimits(
-        long maxBytes, long stepRowCount, double maxCellFraction, int maxOldFileCount, int maxPageFileCount) {
+        long maxBytes,
+        long stepRowCount,
+        double maxCellFraction,
+        double maxSizeFraction,
+        Duration demandDelay,
+        int maxOldFileCount,
+        int maxPageFileCount) {
     /** About the size of a cell in a table. */
-    static final int CELL_BYTES = 256;
+    private static final int CELL_BYTES = 256;
 
-    public static SummaryLimits create(WriterPool pool, double maxCellFraction) {
+    public static SummaryLimits create(WriterPool pool, Settings settings) {
         long maxBytes = pool.getBufferBytes();
-        return new SummaryLimits(maxBytes, maxBytes / CELL_BYTES * 50, maxCellFraction, 64, 1024);
+        return new SummaryLimits(
+                maxBytes,
+                maxBytes / CELL_BYTES * 50,
+                settings.get(TieringSettings.SUMMARY_MAX_CELL_FRACTION),
+                settings.get(TieringSettings.SUMMARY_MAX_SIZE_FRACTION),
+                Duration.ofMillis(1500),
+                64,
+                1024);
+    }
+
+    /** Returns about how many cells fit in {@link #maxBytes}. */
+    long getMaxCellCount() {
+        return maxBytes / CELL_BYTES;
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
@@ -89,7 +90,7 @@ public final class SummaryMaintainer {
         aggregator = new CellAggregator(reader, pool, pool.getBufferBytes());
         compactor = new GrainCompactor(
                 new CellMerger(reader, writerFactory, limits.maxBytes()), archive.getSummaryStore(), locations, limits);
-        chooser = new SummaryChooser(aggregator, limits.maxCellFraction());
+        chooser = new SummaryChooser(reader, limits);
     }
 
     /** Thread-safe. */
@@ -134,14 +135,18 @@ public final class SummaryMaintainer {
     boolean runStep() {
         boolean hasWorked = needsCleanup(access.getCachedHead()) && access.runOnHead(this::cleanUpIndex);
         if (access.getCachedHead().getSnapshotId() != compactSnapshotId) {
+            hasWorked |= dropSurplusSummary(access.getCachedHead());
             hasWorked |= access.runBesideRounds(this::compactFiles);
         }
         if (chooser.hasDemands()) {
-            hasWorked |= access.runBesideRounds(this::backfillDemand);
+            hasWorked |= access.runBesideRounds(this::backfillDemands);
         }
         if (findDeclaredBackfill(access.getCachedHead()).isPresent()) {
             hasWorked |= access.runBesideRounds(base -> findDeclaredBackfill(base)
-                    .filter(backfill -> runBackfillStep(base, backfill))
+                    .map(backfill -> new SummaryChooser.Backfill(
+                            backfill.summary(),
+                            BackfillSteps.findStep(archive.loadSnapshot(base), backfill.times(), limits.stepRowCount())))
+                    .filter(step -> runBackfillStep(base, List.of(step)))
                     .isPresent());
         }
         return hasWorked;
@@ -192,9 +197,20 @@ public final class SummaryMaintainer {
                         .toList()));
     }
 
+    private boolean dropSurplusSummary(TableEntry base) {
+        return chooser.findSurplusSummary(archive.loadSnapshot(base), archive.loadSummaries(base).summaries())
+                .filter(surplus -> {
+                    chooser.rejectSummary(surplus);
+                    return updateSummaries((_, summaries) -> summaries.stream()
+                            .filter(summary -> summary.declared() || !summary.hasSameShape(surplus))
+                            .toList());
+                })
+                .isPresent();
+    }
+
     private boolean compactFiles(TableEntry base) {
         TableDefinition table = base.definition();
-        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        long nowMicros = BackfillSteps.readClockMicros();
         List<GrainCompactor.Rewrite> rewrites = new ArrayList<>();
         for (Summary summary : archive.loadSummaries(base).summaries()) {
             if (summary.definition().matchesTable(table)) {
@@ -223,18 +239,15 @@ public final class SummaryMaintainer {
                 summary -> summary.withCells(summary.times(), Transforms.mapList(summary.grains(), applyRewrites))));
     }
 
-    private boolean backfillDemand(TableEntry base) {
-        if (needsCleanup(base)
-                || !(chooser.findBackfill(archive.loadSnapshot(base), archive.loadSummaries(base))
-                                .orElse(null)
-                        instanceof SummaryChooser.Backfill backfill)) {
-            return false;
-        }
+    private boolean backfillDemands(TableEntry base) {
+        List<SummaryChooser.Backfill> step = needsCleanup(base)
+                ? List.of()
+                : chooser.planStep(archive.loadSnapshot(base), archive.loadSummaries(base));
         try {
-            return runBackfillStep(base, backfill);
+            return !step.isEmpty() && runBackfillStep(base, step);
         } catch (SonmarException e) {
             if (e.getState() == SqlState.OUT_OF_MEMORY || ObjectStore.isDamage(e)) {
-                chooser.rejectSummary(backfill.summary());
+                step.forEach(backfill -> chooser.rejectSummary(backfill.summary()));
             }
             throw e;
         }
@@ -260,65 +273,67 @@ public final class SummaryMaintainer {
                                 backfill.summary().definition().dimensions().size()));
     }
 
-    /** Scans on half of the threads. */
-    private boolean runBackfillStep(TableEntry base, SummaryChooser.Backfill backfill) {
-        ArchiveSnapshot snapshot = archive.loadSnapshot(base);
-        TimeRanges times = BackfillSteps.findStep(snapshot, backfill.times(), limits.stepRowCount());
-        CellWriter writer = new CellWriter(base.definition(), backfill.summary(), limits.maxBytes(), writerFactory);
-        List<ArchiveFile> files = ArchivedTimes.planFiles(snapshot, times).files();
-        aggregator.addRows(
-                base.definition(),
-                files,
-                List.of(new CellAggregator.Target(writer.getCells(), times)),
-                Math.max(1, aggregator.pool().getThreadCount() / 2));
-        return updateSummaries((head, summaries) ->
-                addBackfill(head, summaries, backfill.summary(), writer, times, Set.copyOf(files)));
+    /** Scans once for all {@code backfills}, on half of the threads, and writes their cells before it holds up rounds. */
+    private boolean runBackfillStep(TableEntry base, List<SummaryChooser.Backfill> backfills) {
+        TableDefinition table = base.definition();
+        TimeRanges times =
+                backfills.stream().map(SummaryChooser.Backfill::times).reduce(TimeRanges.NONE, TimeRanges::unite);
+        List<ArchiveFile> scannedFiles = listFiles(base, times);
+        List<CellWriter> writers = Transforms.mapList(
+                backfills,
+                backfill -> new CellWriter(table, backfill.summary(), limits.maxBytes() / backfills.size(), writerFactory));
+        List<CellAggregator.Target> targets = IntStream.range(0, backfills.size())
+                .mapToObj(index -> new CellAggregator.Target(
+                        writers.get(index).getCells(), backfills.get(index).times()))
+                .toList();
+        Consumer<List<ArchiveFile>> addFiles = files -> {
+            aggregator.addRows(table, files, targets, Math.max(1, aggregator.pool().getThreadCount() / 2));
+            aggregator.pool().runJobs(writers, writer -> {
+                writer.getCells().flushCells();
+                return writer;
+            });
+        };
+        addFiles.accept(scannedFiles);
+        return updateSummaries((head, summaries) -> {
+            // Files are immutable, so the cells are those of the head once its other files are added, provided that it has
+            // all scanned ones. Otherwise, as after a compaction, an import or a TRUNCATE, the step is repeated later.
+            Set<ArchiveFile> files = Set.copyOf(listFiles(head, times));
+            if (head.archive() == null || needsCleanup(head) || !files.containsAll(scannedFiles)) {
+                return summaries;
+            }
+            addFiles.accept(List.copyOf(Sets.difference(files, Set.copyOf(scannedFiles))));
+            List<Summary> updated = new ArrayList<>(summaries);
+            for (int index = 0; index < backfills.size(); index++) {
+                if (backfills.get(index).summary().definition().matchesTable(head.definition())) {
+                    addBackfill(updated, backfills.get(index), writers.get(index));
+                }
+            }
+            return updated;
+        });
     }
 
-    /**
-     * Files are immutable, so the cells are those of {@code head} once its other files are added, provided that it has all
-     * {@code scannedFiles}. Otherwise, as after a compaction, an import or a TRUNCATE, the step is repeated later.
-     */
-    private List<Summary> addBackfill(
-            TableEntry head,
-            List<Summary> summaries,
-            Summary planned,
-            CellWriter writer,
-            TimeRanges times,
-            Set<ArchiveFile> scannedFiles) {
-        Set<ArchiveFile> files = Set.copyOf(
-                ArchivedTimes.planFiles(archive.loadSnapshot(head), times).files());
+    private List<ArchiveFile> listFiles(TableEntry entry, TimeRanges times) {
+        return ArchivedTimes.planFiles(archive.loadSnapshot(entry), times).files();
+    }
+
+    /** Adds the cells of {@code writer} to the one of {@code summaries} that {@code backfill} stands for, or to a new one. */
+    private void addBackfill(List<Summary> summaries, SummaryChooser.Backfill backfill, CellWriter writer) {
+        Summary planned = backfill.summary();
         Summary current = summaries.stream()
                 .filter(planned::hasSameShape)
                 .findFirst()
-                .orElseGet(() -> Summary.createEmpty(
-                        planned.definition(),
-                        planned.declared(),
-                        planned.grains().stream().map(Summary.Grain::bucketMicros)));
-        if (head.archive() == null
-                || needsCleanup(head)
-                || !files.containsAll(scannedFiles)
-                || !planned.definition().matchesTable(head.definition())) {
-            return summaries;
-        }
-        List<Summary> others = new ArrayList<>(summaries);
-        others.remove(current);
+                .orElseGet(() -> planned.copyShape(planned.declared()));
+        summaries.remove(current);
+        // A view may declare a summary that queries had demanded.
         current = new Summary(
                 current.definition(), current.declared() || planned.declared(), current.times(), current.grains());
-        // A view may declare a summary that queries had demanded.
-        if (SummaryTimes.fromRanges(current.times()).intersect(times).isEmpty()) {
-            aggregator.addRows(
-                    writer.getCells().getLayout().table(),
-                    List.copyOf(Sets.difference(files, scannedFiles)),
-                    List.of(new CellAggregator.Target(writer.getCells(), times)),
-                    aggregator.pool().getThreadCount());
-            current = writer.finishSummary(current, times);
+        if (SummaryTimes.fromRanges(current.times()).intersect(backfill.times()).isEmpty()) {
+            current = writer.finishSummary(current, backfill.times());
         }
-        if (!current.declared() && !SummaryChooser.hasRoom(others)) {
-            chooser.findIdleSummary(others).ifPresent(others::remove);
+        if (!current.declared() && !SummaryChooser.hasRoom(summaries)) {
+            chooser.findIdleSummary(summaries).ifPresent(summaries::remove);
         }
-        others.add(current);
-        return others;
+        summaries.add(current);
     }
 
     private boolean updateSummaries(BiFunction<TableEntry, List<Summary>, List<Summary>> update) {

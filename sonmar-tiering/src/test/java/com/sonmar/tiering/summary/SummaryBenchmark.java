@@ -1,5 +1,10 @@
 package com.sonmar.tiering.summary;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import static com.sonmar.incremental.summary.SummaryTimes.DAY;
 import static com.sonmar.incremental.summary.SummaryTimes.HOUR;
 import static com.sonmar.incremental.summary.SummaryTimes.MINUTE;
@@ -30,7 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints what summaries cost tiering. It runs only when it is named. CPU times are the process's, which includes the object store. */
+/** Prints what summaries cost tiering. It runs only when it is named, and only on Linux. CPU times include the object store and garbage collection, but not JIT compilation. */
 class SummaryBenchmark {
     private static final int ROUND_COUNT = Integer.getInteger("rounds", 8);
     private static final int SLICE_COUNT = Integer.getInteger("slices", 16);
@@ -38,7 +43,7 @@ class SummaryBenchmark {
     private static final long ROUND_MICROS = 10_000_000;
     private static final double LATE_FRACTION = 0.01;
     private static final long MAX_LATE_MICROS = 2 * DAY;
-    private static final SummaryLimits LIMITS = new SummaryLimits(256 << 20, 50_000_000, 1, 64, 1024);
+    private static final SummaryLimits LIMITS = new SummaryLimits(256 << 20, 50_000_000, 1, 1, Duration.ZERO, 64, 1024);
     private static final List<Column> COLUMNS = List.of(
             new Column(1, "t", DataType.TIMESTAMPTZ, false),
             new Column(2, "store", DataType.INTEGER, false),
@@ -165,6 +170,17 @@ class SummaryBenchmark {
     }
 
     private static long getCpuNanos() {
-        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            long nanos = 0;
+            for (Path thread : threads.toList()) {
+                if (!Files.readString(thread.resolve("comm")).contains("CompilerThre")) {
+                    String statistics = Files.readString(thread.resolve("schedstat"));
+                    nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+                }
+            }
+            return nanos;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -39,6 +39,7 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     final TieringFixture cluster;
     final Archive archive;
     final ArchiveReader reader;
+    final SummaryLimits limits;
     final List<DeclaredSummary> declarations = new ArrayList<>();
 
     /** The entry after each commit. */
@@ -48,7 +49,6 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     Runnable beforeCommit = () -> {};
 
     private final TableDefinition table;
-    private final SummaryLimits limits;
     private final WriterPool pool = new WriterPool(2);
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
@@ -77,15 +77,19 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
 
     /** Declares a summary of all times with the count of rows and the sums of {@code summedColumns}. */
     void declareSummary(long maxBucketMicros, List<Integer> dimensions, List<Integer> summedColumns) {
+        declarations.add(new DeclaredSummary(
+                table.id(), defineSummary(dimensions, summedColumns), TimeRanges.NULL_TIME, maxBucketMicros));
+    }
+
+    SummaryDefinition defineSummary(List<Integer> dimensions, List<Integer> summedColumns) {
         Function<Integer, SummaryDefinition.Field> getField =
                 column -> SummaryDefinition.Field.of(table.columns().get(column));
-        SummaryDefinition definition = SummaryDefinition.create(
+        return SummaryDefinition.create(
                 dimensions.stream().map(getField),
                 Stream.concat(
                         Stream.of(new SummaryDefinition.Measure("count", null)),
                         summedColumns.stream()
                                 .map(column -> new SummaryDefinition.Measure("sum", getField.apply(column)))));
-        declarations.add(new DeclaredSummary(table.id(), definition, TimeRanges.NULL_TIME, maxBucketMicros));
     }
 
     SummaryIndex loadIndex() {

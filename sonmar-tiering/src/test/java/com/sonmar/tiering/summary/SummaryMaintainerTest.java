@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import java.time.Duration;
 import static com.sonmar.incremental.summary.SummaryTimes.DAY;
 import static com.sonmar.incremental.summary.SummaryTimes.HOUR;
 import static com.sonmar.incremental.summary.SummaryTimes.MINUTE;
@@ -51,7 +52,7 @@ class SummaryMaintainerTest {
             new Column(3, "amount", DataType.INTEGER, true));
 
     /** So small that tables overflow, a backfill has several steps, and files move to several pages. */
-    private static final SummaryLimits LIMITS = new SummaryLimits(64 << 10, 2000, 1, 6, 3);
+    private static final SummaryLimits LIMITS = new SummaryLimits(64 << 10, 2000, 1, 1, Duration.ZERO, 6, 3);
 
     private final Random random = new Random(1);
     private SummaryFixture fixture;
