@@ -65,6 +65,7 @@ public final class DataFileWriter {
 
     private RowBuffer buffer;
     private int flushCount;
+    private boolean keepsRowOrder;
 
     /** @param rowGroups the buffer's rows in each row group */
     private record FilePlan(@Nullable Integer day, List<RowGroupPlan> rowGroups) {}
@@ -139,6 +140,12 @@ public final class DataFileWriter {
         return List.copyOf(files);
     }
 
+    /** Keeps the order of the appended rows, and does not divide them by time. Such files suit only readers that assume no order. */
+    public DataFileWriter keepRowOrder() {
+        keepsRowOrder = true;
+        return this;
+    }
+
     /** Returns how many separately sorted buffers have been written. */
     public int getFlushCount() {
         return flushCount;
@@ -184,6 +191,9 @@ public final class DataFileWriter {
                                 Arrays.copyOf(((LongVector) buffer.readColumn(column)).values(), buffer.getRowCount())))
                 : List.of();
         BufferedRows rows = new BufferedRows(buffer.getVariableBytesByRow(), keys);
+        if (keepsRowOrder) {
+            return List.of(planFile(IntStream.range(0, buffer.getRowCount()).toArray(), null, rows));
+        }
         if (table.timeColumn() != null) {
             return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()), rows);
         }

@@ -145,8 +145,7 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
                 column -> column < cellColumns.size()
                         ? scanColumns.indexOf(((Expression.ColumnReference) cellColumns.get(column)).index())
                         : column + shift);
-        List<Stage> stages = new ArrayList<>(List.of(new Stage.Filter(
-                SummaryTimes.createPredicate(cellColumns.getFirst(), buckets), listIndexes(scanColumns.size()))));
+        List<Stage> stages = new ArrayList<>();
         for (Stage stage : plan.stages()) {
             stages.add(
                     switch (stage) {
@@ -163,6 +162,11 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
                                     listIndexes(join.outputColumns().size() + shift));
                     });
         }
+        // The search among the buckets costs more than most of the query's own filters, so it follows those.
+        stages.add(
+                (int) stages.stream().takeWhile(Stage.Filter.class::isInstance).count(),
+                new Stage.Filter(
+                        SummaryTimes.createPredicate(cellColumns.getFirst(), buckets), listIndexes(scanColumns.size())));
         Map<Integer, List<ValueRange>> ranges =
                 new HashMap<>(TimeColumn.toBounds(cellTable, buckets).ranges());
         plan.dimensionBounds()

@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.sonmar.archive.ArchiveFile;
@@ -25,23 +26,66 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites cell files of any size, in order of time, so that only a few buckets are in memory at once. */
-record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter> writerFactory, long maxBytes) {
+/**
+ * Rewrites cell files of any size, in order of time, so that only a few buckets are in memory at once.
+ *
+ * <p>The files that a grain names are sorted by time. Those of its pages are each sorted by one dimension instead, so a query for one
+ * of its values reads one row group for many buckets.
+ */
+record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter> writerFactory, SummaryLimits limits) {
     /** A table of about this size stays in the processor's cache. */
     private static final int FLUSHED_CELL_COUNT = 1 << 14;
 
     /** Returns new files with the states of {@code files}, except for those at {@code droppedTimes}. */
     List<ArchiveFile> mergeFiles(
             CellLayout layout, long bucketMicros, List<ArchiveFile> files, TimeRanges droppedTimes) {
+        DataFileWriter writer = writerFactory.apply(layout.createCellTable());
+        addFiles(
+                new CellTable(layout, bucketMicros, limits.maxBytes(), full -> full.appendCells(writer)),
+                files,
+                droppedTimes,
+                FLUSHED_CELL_COUNT);
+        return finishFiles(writer);
+    }
+
+    /** Returns files for a page, with the states of {@code files} and of {@code pagedFiles}, which are small. */
+    List<ArchiveFile> mergeIntoPage(
+            CellLayout layout, long bucketMicros, List<ArchiveFile> files, List<ArchiveFile> pagedFiles) {
         TableDefinition cellTable = layout.createCellTable();
-        DataFileWriter writer = writerFactory.apply(cellTable);
-        CellTable cells = new CellTable(layout, bucketMicros, maxBytes, full -> full.appendCells(writer));
+        List<ArchiveFile> outputs = new ArrayList<>();
+        CellTable cells = new CellTable(layout, bucketMicros, limits.maxBytes(), full -> {
+            DataFileWriter writer = writerFactory.apply(cellTable).keepRowOrder();
+            full.appendCells(writer);
+            outputs.addAll(finishFiles(writer));
+        });
+        pagedFiles.forEach(file -> reader.readLiveRows(cellTable, file, listColumns(cellTable), cells::addCells));
+        addFiles(cells, files, TimeRanges.NONE, limits.getMaxCellCount());
+        return outputs;
+    }
+
+    /** Returns a copy of a page's file without the cells at {@code droppedTimes}. */
+    List<ArchiveFile> copyPagedFile(CellLayout layout, ArchiveFile file, TimeRanges droppedTimes) {
+        TableDefinition cellTable = layout.createCellTable();
+        DataFileWriter writer = writerFactory.apply(cellTable).keepRowOrder();
+        reader.readLiveRowsExcept(
+                cellTable,
+                file,
+                listColumns(cellTable),
+                0,
+                droppedTimes::contains,
+                cells -> CellTable.appendCells(writer, cells));
+        return finishFiles(writer);
+    }
+
+    /** Flushes {@code cells} between two buckets once it has {@code flushedCellCount}, and at the end. */
+    private void addFiles(CellTable cells, List<ArchiveFile> files, TimeRanges droppedTimes, long flushedCellCount) {
+        TableDefinition cellTable = cells.getLayout().createCellTable();
         Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.nextTime));
         files.forEach(file -> cursors.add(new Cursor(reader, cellTable, file)));
         long time = Long.MIN_VALUE;
         while (cursors.poll() instanceof Cursor cursor) {
             Futures.checkInterrupted();
-            if (cursor.nextTime != time && cells.getCellCount() >= FLUSHED_CELL_COUNT) {
+            if (cursor.nextTime != time && cells.getCellCount() >= flushedCellCount) {
                 cells.flushCells();
             }
             time = cursor.nextTime;
@@ -53,7 +97,14 @@ record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter
             }
         }
         cells.flushCells();
+    }
+
+    private static List<ArchiveFile> finishFiles(DataFileWriter writer) {
         return Transforms.mapList(writer.finishFiles(), WrittenFile::file);
+    }
+
+    private static List<Integer> listColumns(TableDefinition cellTable) {
+        return IntStream.range(0, cellTable.columns().size()).boxed().toList();
     }
 
     /** Reads a file, which is sorted by time, one row group at a time and from its first use on. */
@@ -64,8 +115,7 @@ record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter
         private long nextTime;
 
         Cursor(ArchiveReader reader, TableDefinition cellTable, ArchiveFile file) {
-            List<Integer> columns =
-                    IntStream.range(0, cellTable.columns().size()).boxed().toList();
+            List<Integer> columns = listColumns(cellTable);
             batches = Suppliers.memoize(() -> Iterators.concat(Iterators.transform(
                     reader.listRowGroups(cellTable, file, ScanBounds.ALL).iterator(),
                     rowGroup -> reader.readRowGroup(cellTable, file, rowGroup, columns))));

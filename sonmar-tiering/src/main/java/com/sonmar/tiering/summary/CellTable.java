@@ -1,5 +1,7 @@
 package com.sonmar.tiering.summary;
 
+import java.util.Comparator;
+import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
@@ -14,6 +16,8 @@ import java.util.function.Consumer;
 
 /** The cells of one grain of a summary, merged in memory. Used by one thread at a time. */
 final class CellTable {
+    private static final int SAMPLED_CELL_COUNT = 1 << 14;
+
     private final CellLayout layout;
     private final long bucketMicros;
     private final long maxBytes;
@@ -72,11 +76,34 @@ final class CellTable {
         return coarser;
     }
 
-    /** Appends the cells as rows whose hidden columns are 0. */
+    /**
+     * Appends the cells in order of the integer dimension with the most values, so that a filter on it skips most of them. The
+     * writer may sort them again by time, which is stable.
+     */
     void appendCells(DataFileWriter writer) {
-        Batches.splitRows(groups.getStates()).forEach(cells -> {
-            Vector zeros = LongVector.of(new long[cells.rowCount()]);
-            writer.appendRows(Batches.appendColumns(cells, Batch.of(zeros, zeros, zeros)));
-        });
+        Batch states = groups.getStates();
+        int[] order = RadixSorter.sortRows(findSortColumn(states));
+        for (int start = 0; start < order.length; start += Batch.TARGET_ROW_COUNT) {
+            int[] rows = Arrays.copyOfRange(order, start, Math.min(order.length, start + Batch.TARGET_ROW_COUNT));
+            appendCells(writer, states.select(rows, rows.length));
+        }
+    }
+
+    /** Appends {@code cells} as rows whose hidden columns are 0. */
+    static void appendCells(DataFileWriter writer, Batch cells) {
+        Vector zeros = LongVector.of(new long[cells.rowCount()]);
+        writer.appendRows(Batches.appendColumns(cells, Batch.of(zeros, zeros, zeros)));
+    }
+
+    /** Returns the time if no dimension is an integer. */
+    private LongVector findSortColumn(Batch states) {
+        return states.columns().subList(1, 1 + layout.definition().dimensions().size()).stream()
+                .filter(LongVector.class::isInstance)
+                .map(LongVector.class::cast)
+                .max(Comparator.comparingLong(column -> Arrays.stream(column.values())
+                        .limit(Math.min(column.size(), SAMPLED_CELL_COUNT))
+                        .distinct()
+                        .count()))
+                .orElse((LongVector) states.getColumn(0));
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -32,6 +33,7 @@ import java.util.stream.Collectors;
  */
 final class GrainCompactor {
     private static final int MAX_OVERLAP_COUNT = 24;
+    private static final int MAX_SETTLED_OLD_FILE_COUNT = 4;
 
     /** Few rows are later than this. */
     private static final long OLD_AGE_MICROS = 8 * SummaryTimes.DAY;
@@ -69,10 +71,13 @@ final class GrainCompactor {
         this.limits = limits;
     }
 
-    /** Writes the next rewrites of {@code grain}, if it needs any. Each has other inputs, and at least one. */
-    List<Rewrite> writeRewrites(CellLayout layout, Summary.Grain grain, long nowMicros) {
+    /**
+     * Writes the next rewrites of {@code grain}, if it needs any. Each has other inputs, and at least one. While it {@code isBackfilling},
+     * more old files wait, so that they become fewer files.
+     */
+    List<Rewrite> writeRewrites(CellLayout layout, Summary.Grain grain, long nowMicros, boolean isBackfilling) {
         TableDefinition cellTable = layout.createCellTable();
-        List<ArchiveFile> oldFiles = selectOldFiles(cellTable, grain, nowMicros - OLD_AGE_MICROS);
+        List<ArchiveFile> oldFiles = selectOldFiles(cellTable, grain, nowMicros - OLD_AGE_MICROS, isBackfilling ? limits.maxOldFileCount() : MAX_SETTLED_OLD_FILE_COUNT);
         if (!oldFiles.isEmpty()) {
             return List.of(moveToPage(layout, grain, oldFiles));
         }
@@ -103,37 +108,38 @@ final class GrainCompactor {
         return summary.withCells(
                 SummaryTimes.toRanges(times.subtract(days)), Transforms.mapList(summary.grains(), grain -> {
                     List<Summary.Page> pages = SummaryTimes.selectPages(grain.pages(), removedDays);
-                    List<ArchiveFile> pagedFiles = removeCells(layout, grain, store.loadFiles(pages), removedDays);
+                    List<ArchiveFile> pagedFiles = removeCells(store.loadFiles(pages), removedDays, file -> merger.copyPagedFile(layout, file, removedDays));
                     return new Summary.Grain(
                                     grain.bucketMicros(),
-                                    removeCells(layout, grain, grain.files(), removedDays),
+                                    removeCells(grain.files(), removedDays, file -> merger.mergeFiles(layout, grain.bucketMicros(), List.of(file), removedDays)),
                                     grain.pages())
                             .replacePages(pages, writePages(pagedFiles));
                 }));
     }
 
-    private List<ArchiveFile> removeCells(
-            CellLayout layout, Summary.Grain grain, List<ArchiveFile> files, TimeRanges times) {
+    /** {@code copier} writes a file's cells at other times. */
+    private static List<ArchiveFile> removeCells(
+            List<ArchiveFile> files, TimeRanges times, Function<ArchiveFile, List<ArchiveFile>> copier) {
         List<ArchiveFile> outputs = new ArrayList<>();
         for (ArchiveFile file : files) {
             IntegerRange range = file.sortRange();
             if (!times.overlaps(range.min(), range.max())) {
                 outputs.add(file);
             } else if (!times.encloses(range.min(), range.max())) {
-                outputs.addAll(merger.mergeFiles(layout, grain.bucketMicros(), List.of(file), times));
+                outputs.addAll(copier.apply(file));
             }
         }
         return outputs;
     }
 
-    /** Returns the earliest files that end before {@code endTime}, in whole periods, once there are too many. */
-    private List<ArchiveFile> selectOldFiles(TableDefinition cellTable, Summary.Grain grain, long endTime) {
+    /** Returns the earliest files that end before {@code endTime}, in whole periods, once there are more than {@code maxFileCount}. */
+    private List<ArchiveFile> selectOldFiles(TableDefinition cellTable, Summary.Grain grain, long endTime, int maxFileCount) {
         List<ArchiveFile> oldFiles = grain.files().stream()
                 .filter(file -> file.sortRange().max() < endTime - endTime % SummaryTimes.DAY)
                 .sorted(Comparator.comparingLong(file -> file.sortRange().min()))
                 .toList();
         List<ArchiveFile> selected = new ArrayList<>();
-        if (oldFiles.size() > limits.maxOldFileCount()) {
+        if (oldFiles.size() > maxFileCount) {
             long cellCount = 0;
             for (List<ArchiveFile> period : groupByPeriod(cellTable, oldFiles)) {
                 if (cellCount < MAX_PAGED_CELL_COUNT) {
@@ -150,7 +156,13 @@ final class GrainCompactor {
                 .filter(page -> page.totals().fileCount() < limits.maxPageFileCount())
                 .toList();
         List<ArchiveFile> pagedFiles = new ArrayList<>(store.loadFiles(openPages));
-        pagedFiles.addAll(merger.mergeFiles(layout, grain.bucketMicros(), files, TimeRanges.NONE));
+        List<ArchiveFile> smallFiles = pagedFiles.stream()
+                .min(Comparator.comparingInt(ArchiveFile::rowCount))
+                .filter(file -> file.rowCount() < limits.getMaxCellCount() / 4)
+                .stream()
+                .toList();
+        pagedFiles.removeAll(smallFiles);
+        pagedFiles.addAll(merger.mergeIntoPage(layout, grain.bucketMicros(), files, smallFiles));
         files.forEach(file -> finalPaths.remove(file.path()));
         return new Rewrite(files, List.of(), openPages, writePages(pagedFiles));
     }

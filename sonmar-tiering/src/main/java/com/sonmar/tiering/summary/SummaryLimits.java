@@ -13,7 +13,7 @@ import com.sonmar.tiering.WriterPool;
  * @param maxCellFraction the most cells for each row of a summary that queries demand
  * @param maxSizeFraction the most bytes of all such summaries for each byte of the table
  * @param demandDelay how long new demands wait for further ones, with which they may share a summary
- * @param maxOldFileCount how many files of old times a grain has before they move to a page
+ * @param maxOldFileCount how many files of old times a grain has during a backfill before they move to a page
  * @param maxPageFileCount a page with this many files is not extended
  */
 public record SummaryLimits(

@@ -89,7 +89,7 @@ public final class SummaryMaintainer {
                 archive.getStore(), locations, cellTable, ArchiveFile.ANY_SHARD, pool.getBufferBytes());
         aggregator = new CellAggregator(reader, pool, pool.getBufferBytes());
         compactor = new GrainCompactor(
-                new CellMerger(reader, writerFactory, limits.maxBytes()), archive.getSummaryStore(), locations, limits);
+                new CellMerger(reader, writerFactory, limits), archive.getSummaryStore(), locations, limits);
         chooser = new SummaryChooser(reader, limits);
     }
 
@@ -211,6 +211,7 @@ public final class SummaryMaintainer {
     private boolean compactFiles(TableEntry base) {
         TableDefinition table = base.definition();
         long nowMicros = BackfillSteps.readClockMicros();
+        boolean isBackfilling = chooser.hasDemands() || findDeclaredBackfill(base).isPresent();
         List<GrainCompactor.Rewrite> rewrites = new ArrayList<>();
         for (Summary summary : archive.loadSummaries(base).summaries()) {
             if (summary.definition().matchesTable(table)) {
@@ -218,13 +219,13 @@ public final class SummaryMaintainer {
                 readUnlessDamaged(
                                 table,
                                 () -> summary.grains().stream()
-                                        .flatMap(grain -> compactor.writeRewrites(layout, grain, nowMicros).stream())
+                                        .flatMap(grain -> compactor.writeRewrites(layout, grain, nowMicros, isBackfilling).stream())
                                         .toList())
                         .ifPresentOrElse(rewrites::addAll, () -> dropSummary(summary.definition()));
             }
         }
         if (rewrites.isEmpty()) {
-            compactSnapshotId = base.getSnapshotId();
+            compactSnapshotId = isBackfilling ? 0 : base.getSnapshotId();
             return false;
         }
         UnaryOperator<Summary.Grain> applyRewrites = grain -> {
