@@ -264,22 +264,32 @@ record CutFragmentRunner(
                 cut.getCatalog().getVersion(),
                 Positions.of(cut.getCut().positions()));
         if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
-            CacheResult result = views.refreshView(
-                    tableCut,
-                    PrecomputedBounds.rewriteJoins(fragment),
-                    budget,
-                    (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
-                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
-            if (result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
-                summaries.advisor().recordQuery(table, fragment);
-            }
-            return result;
+            return refreshView(table, tableCut, fragment);
         }
         return archive.loadSnapshot(table).getRowCount() > CacheRequest.SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > CacheRequest.SMALL_TABLE_ROW_COUNT
                 ? CacheResult.of(
                         ViewRouter.isKeyLookup(fragment) ? CacheOutcome.KEY_LOOKUP : CacheOutcome.NOT_AGGREGATE)
                 : views.readSmallTable(tableCut, fragment, budget);
+    }
+
+    /** A first execution over dense history may time out, and demands its summary all the same. */
+    private CacheResult refreshView(TableEntry table, TableCut tableCut, Fragment fragment) {
+        boolean isNewView = true;
+        try {
+            CacheResult result = views.refreshView(
+                    tableCut,
+                    PrecomputedBounds.rewriteJoins(fragment),
+                    budget,
+                    (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
+                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
+            isNewView = result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW;
+            return result;
+        } finally {
+            if (isNewView) {
+                summaries.advisor().recordQuery(table, fragment);
+            }
+        }
     }
 
     private static TracedOutput toOutput(CacheResult result) {

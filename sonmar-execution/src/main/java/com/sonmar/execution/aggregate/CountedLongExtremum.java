@@ -33,7 +33,10 @@ final class CountedLongExtremum implements GroupState {
     private long[] counts = NO_VALUES;
     private int valueCount;
 
-    /** The number of values up to {@link #threshold}, which applies only while there are some. */
+    /**
+     * The number of values up to {@link #threshold}, which applies only while there are some. After {@link #setExtremum} they may
+     * include copies of the next value, which no counted value is below.
+     */
     private long omittedCount;
 
     private long threshold;
@@ -47,6 +50,14 @@ final class CountedLongExtremum implements GroupState {
     @Override
     public void addValue(Vector vector, int row) {
         addCount(((LongVector) vector).values()[row] ^ orderMask, 1);
+    }
+
+    /** Gives this empty state {@code count} values, of which it is only known that the extremum is {@code bits}. */
+    void setExtremum(long bits, long count) {
+        long value = bits ^ orderMask;
+        omittedCount = value == Long.MIN_VALUE ? 0 : count - 1;
+        threshold = value - 1;
+        countValue(value, count - omittedCount);
     }
 
     /** Times often ascend, so the maximum starts at the end. */
@@ -163,9 +174,14 @@ final class CountedLongExtremum implements GroupState {
                 : Arrays.binarySearch(values, 0, valueCount, value);
         if (index >= 0) {
             counts[index] += count;
-            if (counts[index] == 0) {
+            if (counts[index] <= 0) {
+                omittedCount += counts[index];
                 moveValues(index + 1, index);
             }
+            return;
+        }
+        if (count < 0) {
+            omittedCount += count;
             return;
         }
         if (valueCount == values.length) {

@@ -84,7 +84,8 @@ public final class RetractableAggregation {
         return output.aggregates().indexOf(COUNT_ROWS);
     }
 
-    private static AggregateCall makeRetractable(AggregateCall call) {
+    /** Returns the form of {@code call} whose states can be subtracted. */
+    public static AggregateCall makeRetractable(AggregateCall call) {
         AggregateFunction function = AggregateFunction.forCall(call);
         boolean countsScales = !call.arguments().isEmpty()
                 && hasVariableScale(call.arguments().getFirst().type());

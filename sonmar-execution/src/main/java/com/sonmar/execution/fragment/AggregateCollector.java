@@ -1,5 +1,7 @@
 package com.sonmar.execution.fragment;
 
+import com.sonmar.execution.aggregate.PlainExtremums;
+import java.util.function.UnaryOperator;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.aggregate.GroupTable;
@@ -74,7 +76,8 @@ final class AggregateCollector implements OutputCollector {
         Sink sink = new Sink();
         sinks.add(sink);
         if (inputStates instanceof Projection projection) {
-            return batch -> projection.evaluate(batch, sink::mergeStates);
+            UnaryOperator<Batch> conversion = PlainExtremums.createConversion(output);
+            return batch -> projection.evaluate(batch, states -> sink.mergeStates(conversion.apply(states)));
         }
         return batch -> Batches.splitWideDictionaries(batch, sink::addRows);
     }

@@ -1,5 +1,6 @@
 package com.sonmar.execution.fragment;
 
+import com.sonmar.execution.aggregate.PlainExtremums;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -31,7 +32,7 @@ public sealed interface FragmentOutput {
             List<AggregateCall> aggregates,
             @Nullable GroupLimit limit) implements FragmentOutput {}
 
-    /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. */
+    /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. Counted extremums are in their {@link PlainExtremums plain form}. */
     record MergedStates(List<Expression> states, PartialAggregate aggregation) implements FragmentOutput {}
 
     /**

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.plan;
 
+import com.sonmar.execution.aggregate.PlainExtremums;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -90,7 +91,9 @@ public final class CubePlanner {
                 .map(join -> lowerExpression(join.condition(), join))
                 .toList();
         List<Expression> outputs = new ArrayList<>(Plans.rewriteAll(flat.groupKeys(), this::lowerGroupKey));
-        flat.aggregates().forEach(call -> outputs.addAll(lowerAggregate(call)));
+        flat.aggregates().stream()
+                .flatMap(call -> readsCells ? PlainExtremums.replaceCall(call).stream() : Stream.of(call))
+                .forEach(call -> outputs.addAll(lowerAggregate(call)));
         if (!isSupported) {
             return null;
         }

@@ -1,5 +1,8 @@
 package com.sonmar.incremental.summary;
 
+import com.sonmar.common.schema.Column;
+import com.sonmar.execution.aggregate.PlainExtremums;
+import com.sonmar.execution.aggregate.RetractableAggregation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -54,14 +57,18 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                 table.isKeyed() || !TimeColumn.hasMicroseconds(table) ? null : FlatFragment.flatten(fragment);
         CubePlan plan = flat == null
                         || !flat.aggregates().stream()
-                                .allMatch(call -> !call.distinct() && STORED_FUNCTIONS.containsKey(call.function()))
+                                .allMatch(call -> !call.distinct() && STORED_FUNCTIONS.containsKey(
+                                        PlainExtremums.replaceCall(call).getFirst().function()))
                 ? null
                 : catchDataError(() -> CubePlanner.planCells(flat));
         if (plan == null) {
             return Optional.empty();
         }
         CubeDefinition cube = plan.cube();
+        // A view needs the plain form of the counted state, whichever form this fragment has.
         List<Optional<SummaryDefinition.Measure>> measures = cube.aggregates().stream()
+                .flatMap(call -> Stream.concat(
+                        Stream.of(call), PlainExtremums.replaceCall(RetractableAggregation.makeRetractable(call)).stream().skip(1)))
                 .map(call -> findMeasure(call, table, cube))
                 .toList();
         if (measures.stream().anyMatch(Optional::isEmpty)) {
@@ -179,7 +186,9 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
             AggregateCall call, TableDefinition table, CubeDefinition cube) {
         AggregateFunction function = AggregateFunction.forCall(call);
         Expression argument = Iterables.getFirst(call.arguments(), Expressions.TRUE);
-        if (function == AggregateFunction.COUNT && argument instanceof Expression.Constant) {
+        if (function == AggregateFunction.COUNT
+                && (argument instanceof Expression.Constant
+                        || (argument instanceof Expression.ColumnReference && !getColumn(argument, table, cube).nullable()))) {
             return Optional.of(new SummaryDefinition.Measure(function.getId(), null));
         }
         return argument instanceof Expression.ColumnReference
@@ -189,8 +198,11 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
     }
 
     private static SummaryDefinition.Field getField(Expression column, TableDefinition table, CubeDefinition cube) {
-        return SummaryDefinition.Field.of(
-                table.columns().get(cube.columns().get(((Expression.ColumnReference) column).index())));
+        return SummaryDefinition.Field.of(getColumn(column, table, cube));
+    }
+
+    private static Column getColumn(Expression column, TableDefinition table, CubeDefinition cube) {
+        return table.columns().get(cube.columns().get(((Expression.ColumnReference) column).index()));
     }
 
     /** Planning evaluates expressions on values that no row may have. A scan then gives the answer, or the query's own error. */

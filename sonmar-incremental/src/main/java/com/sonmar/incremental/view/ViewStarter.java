@@ -50,7 +50,20 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         }
     }
 
-    CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
+    /** Prepares the cube for the next windows of {@code version}, unless new views start from a summary by now. */
+    CacheResult readAhead(IncrementalView.Version version, CacheRequest.CubePurpose purpose) {
+        SummaryIndex index = archive.loadSummaries(version.cut().entry());
+        TimeRanges history = version.plan().findHistory().intersect(SummaryTimes.SUPPORTED);
+        if (!index.summaries().isEmpty()
+                && planSummaryRead(version.plan().createStateFragment(), index, history).isPresent()) {
+            return CacheResult.of(CacheOutcome.FROM_SUMMARY);
+        }
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            return readCube(version, purpose, memory);
+        }
+    }
+
+    private CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
         return stepper.peers()
                 .readCube(
                         new CacheRequest.CubeRead(
@@ -97,8 +110,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         if (!(planSummaryRead(target.plan().createStateFragment(), index, history)
                         .orElse(null)
                 instanceof SummaryRead read)) {
-            // A plain minimum or maximum cannot start a retractable state, so the gateway merges the cells at each
-            // execution.
+            // Some stored states, such as a maximum of text, cannot start a retractable one.
             return history.getLength() > MAX_UNSUMMARIZED_MICROS
                     ? planSummaryRead(target.plan().getFragment(), index, history)
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))

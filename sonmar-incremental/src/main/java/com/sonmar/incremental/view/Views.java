@@ -398,11 +398,7 @@ public final class Views {
                 return view.findReadAhead()
                         .filter(purpose ->
                                 demand.takeReadAheadTurn(view.getVersion().plan(), purpose))
-                        .map(purpose -> {
-                            try (MemoryBudget memory = stepper.pool().createBudget()) {
-                                return starter.readCube(view.getVersion(), purpose, memory);
-                            }
-                        })
+                        .map(purpose -> starter.readAhead(view.getVersion(), purpose))
                         .orElse(CacheResult.of(CacheOutcome.REFRESHED));
             });
         }

@@ -92,8 +92,8 @@ class SummaryTest {
                 """
                 SELECT day, count(*) FROM events JOIN dimension d ON (t AT TIME ZONE 'Asia/Kolkata')::date = day
                   AND extract(hour FROM t AT TIME ZONE 'Asia/Kolkata') = 7 WHERE %s GROUP BY 1""")) {
-            // With a maximum the gateway reads the cells, and without one mostly a new view does.
-            for (String variant : List.of(query, query.replace(" FROM events", ", max(score) FROM events"))) {
+            // With a maximum of text the gateway reads the cells, and without one mostly a new view does.
+            for (String variant : List.of(query, query.replace(" FROM events", ", max(kind) FROM events"))) {
                 assertThat(checker.explainRefresh(addNewLiteral(variant)))
                         .as(variant)
                         .contains("a summary");
@@ -120,9 +120,9 @@ class SummaryTest {
 
     @Test
     void viewStartsFromASummaryAndFollowsTheLog() throws SQLException {
-        waitForSummary("SELECT kind, sum(amount), sum(quantity), max(amount) FROM events WHERE %s GROUP BY 1");
+        waitForSummary("SELECT kind, sum(amount), sum(quantity), max(amount), min(score), max(kind) FROM events WHERE %s GROUP BY 1");
         String panel =
-                "SELECT kind, count(*), sum(amount) FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
+                "SELECT kind, count(*), sum(amount), max(amount), min(score) FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
         checker.checkRefresh("SELECT count(*) FROM events WHERE t > now() - interval '1 minute'");
         AtomicReference<String> started = new AtomicReference<>();
         await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
@@ -137,8 +137,13 @@ class SummaryTest {
                 .contains(CacheOutcome.REFRESHED.toCacheUse().explanation());
         checker.checkRefresh(started.get());
 
-        // A plain maximum cannot start a retractable state.
-        String maximum = "SELECT max(amount) FROM events WHERE t >= '2024-03-10 03:10:07+00'";
+        // The window's start passes rows that have the extremums of their cells.
+        for (String start : List.of("03:10:09", "03:14:00", "03:59:59", "04:30:00")) {
+            checker.checkRefresh(started.get().replace("03:10:07", start));
+        }
+
+        // A stored maximum of text cannot start a retractable state.
+        String maximum = "SELECT max(kind) FROM events WHERE t >= '2024-03-10 03:10:07+00'";
         for (int run = 0; run < 3; run++) {
             assertThat(checker.explainRefresh(maximum)).contains("a summary by (kind)");
             checker.checkRefresh(maximum);
