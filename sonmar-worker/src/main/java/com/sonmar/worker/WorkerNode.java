@@ -1,5 +1,7 @@
 package com.sonmar.worker;
 
+import com.sonmar.execution.fragment.CacheUse;
+import java.util.Locale;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
@@ -260,6 +262,11 @@ public final class WorkerNode implements RoleService {
         CacheResult result = cache.handleRequest(request, resultMemory);
         if (result.hasOutput() || result.getOutcome() == CacheOutcome.COLD) {
             scheduler.recordCacheHit();
+        }
+        if (request instanceof CacheRequest.PanelRefresh && result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
+            context.meterRegistry()
+                    .counter("sonmar.worker.new.views", "source", result.getOutcome().name().substring("FROM_".length()).toLowerCase(Locale.ROOT))
+                    .increment();
         }
         return result;
     }

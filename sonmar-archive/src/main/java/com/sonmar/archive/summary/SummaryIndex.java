@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public record SummaryIndex(int stateVersion, List<Summary> summaries, List<IntegerRange> changedDays) {
     /** Changes with the layout of the index and with the encoding of any stored state. Summaries of another version are ignored. */
-    public static final int STATE_VERSION = 2;
+    public static final int STATE_VERSION = 3;
 
     public static final SummaryIndex EMPTY = of(List.of());
 

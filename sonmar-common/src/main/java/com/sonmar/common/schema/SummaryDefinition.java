@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a summary's cells are grouped by, besides their time bucket, and which aggregate states they hold.
  *
  * @param dimensions in ascending order of ID
- * @param measures in ascending order of column ID and function
+ * @param measures in ascending order of column ID, function and formula
  */
 public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) {
     /** A column of the table. A rename keeps it, and a change of its type does not. */
@@ -25,8 +25,20 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
         }
     }
 
-    /** @param argument null for {@code count(*)} */
-    public record Measure(String function, @Nullable Field argument) {}
+    /** An aggregate of the column {@code argument} or of {@code formula}. {@code count(*)} has neither. */
+    public record Measure(
+            String function, @Nullable Field argument, @Nullable SummaryFormula formula) {
+        public static final Measure ROW_COUNT = new Measure("count", null, null);
+
+        private String format(TableDefinition table) {
+            String column = argument == null ? "*" : getName(argument, table);
+            return function + "(" + (formula == null ? column : formula.format(field -> getName(field, table), false)) + ")";
+        }
+
+        private Stream<Field> listFields() {
+            return formula == null ? Stream.ofNullable(argument) : formula.listFields();
+        }
+    }
 
     public static SummaryDefinition create(Stream<Field> dimensions, Stream<Measure> measures) {
         return new SummaryDefinition(
@@ -34,7 +46,8 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
                 measures.distinct()
                         .sorted(Comparator.comparingInt(
                                         (Measure measure) -> measure.argument instanceof Field field ? field.id : 0)
-                                .thenComparing(Measure::function))
+                                .thenComparing(Measure::function)
+.thenComparing(measure -> measure.formula == null ? "" : measure.formula.toString()))
                         .toList());
     }
 
@@ -56,7 +69,7 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
 
     public Stream<Field> listFields() {
         return Stream.concat(
-                        dimensions.stream(), measures.stream().flatMap(measure -> Stream.ofNullable(measure.argument)))
+                        dimensions.stream(), measures.stream().flatMap(Measure::listFields))
                 .distinct();
     }
 
@@ -65,12 +78,7 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
     }
 
     public List<String> formatMeasures(TableDefinition table) {
-        return measures.stream()
-                .map(measure -> "%s(%s)"
-                        .formatted(
-                                measure.function,
-                                measure.argument instanceof Field field ? getName(field, table) : "*"))
-                .toList();
+        return measures.stream().map(measure -> measure.format(table)).toList();
     }
 
     private static String getName(Field field, TableDefinition table) {

@@ -1,6 +1,6 @@
 package com.sonmar.execution.fragment;
 
-import com.sonmar.execution.aggregate.PlainExtremums;
+import com.sonmar.execution.aggregate.StoredStates;
 import java.util.function.UnaryOperator;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -76,7 +76,7 @@ final class AggregateCollector implements OutputCollector {
         Sink sink = new Sink();
         sinks.add(sink);
         if (inputStates instanceof Projection projection) {
-            UnaryOperator<Batch> conversion = PlainExtremums.createConversion(output);
+            UnaryOperator<Batch> conversion = StoredStates.createConversion(output);
             return batch -> projection.evaluate(batch, states -> sink.mergeStates(conversion.apply(states)));
         }
         return batch -> Batches.splitWideDictionaries(batch, sink::addRows);

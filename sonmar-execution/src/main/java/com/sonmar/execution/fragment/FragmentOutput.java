@@ -1,6 +1,6 @@
 package com.sonmar.execution.fragment;
 
-import com.sonmar.execution.aggregate.PlainExtremums;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -32,7 +32,7 @@ public sealed interface FragmentOutput {
             List<AggregateCall> aggregates,
             @Nullable GroupLimit limit) implements FragmentOutput {}
 
-    /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. Counted extremums are in their {@link PlainExtremums plain form}. */
+    /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. They are in their {@link StoredStates stored form}. */
     record MergedStates(List<Expression> states, PartialAggregate aggregation) implements FragmentOutput {}
 
     /**

@@ -54,8 +54,8 @@ final class SummaryDeclarations {
                 .filter(found -> found.findMaxBucketMicros(SAMPLE) > 0)
                 .orElseThrow(() -> createError(
                         view,
-                        "its aggregates must be count, sum, avg, min or max of a column, without DISTINCT,"
-                                + " and it must not divide the time column into periods shorter than a minute"));
+                        "its aggregates must be count, sum, avg, min, max, stddev or variance, without DISTINCT, of a column or"
+                                + " of numeric +, - and * (cast integer operands to numeric), and it must not divide the time column into periods shorter than a minute"));
         return new DeclaredSummary(
                 table.id(), query.definition(), query.times().findMinTime(), query.findMaxBucketMicros(SAMPLE));
     }

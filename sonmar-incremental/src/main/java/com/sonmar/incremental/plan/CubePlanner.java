@@ -1,6 +1,7 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.execution.aggregate.PlainExtremums;
+import com.sonmar.incremental.summary.Formulas;
+import com.sonmar.execution.aggregate.StoredStates;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -77,7 +78,7 @@ public final class CubePlanner {
         return new CubePlanner(flat, liftedColumns, false).createPlan();
     }
 
-    /** Like {@link #planCube}, for a summary's cells: the cube has no filter, and its dimensions and arguments are plain columns. */
+    /** Like {@link #planCube}, for a summary's cells: the cube has no filter, and its dimensions are plain columns. */
     public static @Nullable CubePlan planCells(FlatFragment flat) {
         return new CubePlanner(flat, List.of(), true).createPlan();
     }
@@ -92,7 +93,7 @@ public final class CubePlanner {
                 .toList();
         List<Expression> outputs = new ArrayList<>(Plans.rewriteAll(flat.groupKeys(), this::lowerGroupKey));
         flat.aggregates().stream()
-                .flatMap(call -> readsCells ? PlainExtremums.replaceCall(call).stream() : Stream.of(call))
+                .flatMap(call -> readsCells ? StoredStates.listStoredCalls(call).stream() : Stream.of(call))
                 .forEach(call -> outputs.addAll(lowerAggregate(call)));
         if (!isSupported) {
             return null;
@@ -120,6 +121,10 @@ public final class CubePlanner {
         return !flat.readsJoin(expression)
                 && !Expressions.anyMatch(
                         expression, node -> flat.findTimeComparison(node) != null || isLiftedEquality(node));
+    }
+
+    private boolean isFormula(Expression argument) {
+        return readsCells && !flat.readsJoin(argument) && Formulas.isSupported(argument);
     }
 
     private boolean isLiftedEquality(Expression expression) {
@@ -237,7 +242,7 @@ public final class CubePlanner {
                     List.of(lowerAggregate(unfiltered)),
                     createEmptyStates(call));
         }
-        if (call.arguments().stream().allMatch(this::isPrecomputable)) {
+        if (call.arguments().stream().allMatch(argument -> isPrecomputable(argument) || isFormula(argument))) {
             boolean isNull = !call.arguments().isEmpty()
                     && call.arguments().getFirst() instanceof Expression.Constant(Value value)
                     && value.object() == null;

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.summary;
 
+import com.sonmar.execution.aggregate.StoredStates;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.schema.Column;
@@ -67,16 +68,13 @@ public record CellLayout(TableDefinition table, SummaryDefinition definition) {
     }
 
     private AggregateCall createCall(SummaryDefinition.Measure measure) {
-        List<Expression> arguments = measure.argument() instanceof SummaryDefinition.Field field
-                ? List.of(referenceColumn(field.findIndex(table)))
-                : List.of();
-        return new AggregateCall(
-                measure.function(),
-                arguments,
-                false,
-                null,
-                AggregateResolver.resolve(measure.function(), ColumnMapping.getTypes(arguments))
-                        .resultType());
+        List<Expression> arguments = Stream.concat(
+                        Stream.ofNullable(measure.argument()).map(field -> referenceColumn(field.findIndex(table))),
+                        Stream.ofNullable(measure.formula()).map(formula -> Formulas.toExpression(formula, table)))
+                .toList();
+        DataType type = AggregateResolver.resolve(measure.function(), ColumnMapping.getTypes(arguments)).resultType();
+        return StoredStates.listStoredCalls(new AggregateCall(measure.function(), arguments, false, null, type))
+                .getFirst();
     }
 
     private Expression referenceColumn(int column) {

@@ -1,7 +1,9 @@
 package com.sonmar.incremental.summary;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.sonmar.common.schema.Column;
-import com.sonmar.execution.aggregate.PlainExtremums;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import static java.util.Objects.requireNonNull;
 
@@ -46,11 +48,15 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
 
     private static final long MAX_STEP_FUTURE_MICROS = 366 * SummaryTimes.DAY;
 
-    /** The state of an average is that of the sum. The counted forms of a view's aggregates are not stored. */
-    private static final Map<String, String> STORED_FUNCTIONS =
-            Map.of("count", "count", "sum", "sum", "avg", "sum", "min", "min", "max", "max");
+    /** The measure of each stored call. The state of an average is that of the sum, and all dispersions have one state. */
+    private static final Map<String, String> STORED_FUNCTIONS = ImmutableMap.<String, String>builder()
+            .putAll(Maps.toMap(List.of("count", "min", "max"), function -> function))
+            .putAll(Maps.toMap(List.of("sum", "avg", "counted_sum"), _ -> "sum"))
+            .putAll(Maps.toMap(
+                    List.of("var_samp", "var_pop", "stddev_samp", "stddev_pop", "counted_variance"), _ -> "var_samp"))
+            .buildOrThrow();
 
-    /** Returns nothing unless the fragment aggregates plain columns of an append-only table, by columns and minutes. */
+    /** Returns nothing unless the fragment aggregates columns and {@link Formulas} of an append-only table, by columns and minutes. */
     public static Optional<SummaryQuery> analyze(Fragment fragment) {
         TableDefinition table = fragment.table();
         FlatFragment flat =
@@ -58,7 +64,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         CubePlan plan = flat == null
                         || !flat.aggregates().stream()
                                 .allMatch(call -> !call.distinct() && STORED_FUNCTIONS.containsKey(
-                                        PlainExtremums.replaceCall(call).getFirst().function()))
+                                        StoredStates.listStoredCalls(call).getFirst().function()))
                 ? null
                 : catchDataError(() -> CubePlanner.planCells(flat));
         if (plan == null) {
@@ -68,7 +74,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         // A view needs the plain form of the counted state, whichever form this fragment has.
         List<Optional<SummaryDefinition.Measure>> measures = cube.aggregates().stream()
                 .flatMap(call -> Stream.concat(
-                        Stream.of(call), PlainExtremums.replaceCall(RetractableAggregation.makeRetractable(call)).stream().skip(1)))
+                        Stream.of(call), StoredStates.listStoredCalls(RetractableAggregation.makeRetractable(call)).stream().skip(1)))
                 .map(call -> findMeasure(call, table, cube))
                 .toList();
         if (measures.stream().anyMatch(Optional::isEmpty)) {
@@ -80,7 +86,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                 SummaryDefinition.create(
                         cube.dimensions().stream().map(column -> getField(column, table, cube)),
                         Stream.concat(
-                                Stream.of(new SummaryDefinition.Measure(AggregateFunction.COUNT.getId(), null)),
+                                Stream.of(SummaryDefinition.Measure.ROW_COUNT),
                                 measures.stream().flatMap(Optional::stream))),
                 TimeColumn.toRanges(table, fragment.bounds()).intersect(TimeColumn.getDomain(table))));
     }
@@ -189,12 +195,16 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         if (function == AggregateFunction.COUNT
                 && (argument instanceof Expression.Constant
                         || (argument instanceof Expression.ColumnReference && !getColumn(argument, table, cube).nullable()))) {
-            return Optional.of(new SummaryDefinition.Measure(function.getId(), null));
+            return Optional.of(SummaryDefinition.Measure.ROW_COUNT);
         }
-        return argument instanceof Expression.ColumnReference
-                ? Optional.of(new SummaryDefinition.Measure(
-                        requireNonNull(STORED_FUNCTIONS.get(call.function())), getField(argument, table, cube)))
-                : Optional.empty();
+        String stored = requireNonNull(STORED_FUNCTIONS.get(call.function()));
+        if (argument instanceof Expression.ColumnReference) {
+            return Optional.of(new SummaryDefinition.Measure(stored, getField(argument, table, cube), null));
+        }
+        return Optional.of(argument)
+                .filter(Formulas::isSupported)
+                .map(_ -> new SummaryDefinition.Measure(
+                        stored, null, Formulas.toFormula(argument, column -> getField(column, table, cube))));
     }
 
     private static SummaryDefinition.Field getField(Expression column, TableDefinition table, CubeDefinition cube) {

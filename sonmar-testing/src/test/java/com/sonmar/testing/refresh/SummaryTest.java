@@ -44,7 +44,7 @@ class SummaryTest {
                 .putSetting("tiering.interval", "1h")
                 .putSetting("cut.retention", "20s")
                 .putSetting("summary.min-rows", "1000")
-                .putSetting("summary.max-cell-fraction", "0.6"));
+                .putSetting("summary.max-cell-fraction", "0.95"));
     }
 
     @AfterAll
@@ -105,13 +105,38 @@ class SummaryTest {
     }
 
     @Test
+    void formulasAndDispersionsEqualTheirScans() throws SQLException {
+        cluster.execute(
+                "ALTER TABLE events ADD weight numeric",
+                "INSERT INTO events (t, kind, weight) SELECT t, kind, round(id / 7.0, (id % 5)::int) FROM events WHERE id % 9 = 0",
+                "CALL sonmar.tier('events')");
+        String measures = """
+                sum(amount * quantity), avg(-amount * 1.07 + 0.005), sum(coalesce(amount, 0)), sum(amount::float8), max(abs(amount - 50)),
+                sum(CASE WHEN kind = 'kind1' THEN -amount WHEN kind = 'kind0' THEN amount ELSE 0 END), sum(price * price), sum(weight),
+                avg(weight), stddev(amount), var_pop(amount), stddev_pop(quantity), variance(weight), stddev(quantity::numeric * amount)""";
+        String query = "SELECT date_trunc('day', t), " + measures + " FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
+        waitForSummary(query.replace("t >= '2024-03-10 03:10:07+00' AND", ""));
+        assertThat(checker.runRefresh("SELECT measures FROM sonmar.summaries").rows().toString())
+                .contains("sum(amount * quantity)", "sum(coalesce(amount, 0", "sum(amount::float8)", "max(abs(amount - 50))");
+
+        // With a maximum of text the gateway reads the plain states, and without one a view reads the counted ones.
+        String plain = query.replace(" FROM events", ", max(kind) FROM events");
+        waitForSummary(plain.replace("t >= '2024-03-10 03:10:07+00' AND", ""));
+        checker.checkRefresh(addNewLiteral(plain));
+        String panel = startFromSummary(query);
+        checker.checkRefresh(panel);
+        checker.checkRefresh(panel.replace("03:10:07", "04:20:00"));
+    }
+
+    @Test
     void queriesThatCellsCannotAnswerAreScanned() throws SQLException {
         waitForSummary("SELECT date_trunc('minute', t), kind, sum(amount) FROM events WHERE %s GROUP BY 1, 2");
         for (String query : List.of(
                 "SELECT date_bin('10 seconds', t, '2000-01-01'), count(*) FROM events WHERE %s GROUP BY 1",
                 "SELECT count(*) FROM events WHERE extract(second FROM t) < 5 AND %s",
                 "SELECT max(t) FROM events WHERE %s",
-                "SELECT sum(amount * 2) FROM events WHERE %s",
+                "SELECT sum(amount / quantity) FROM events WHERE %s",
+"SELECT sum(quantity * 2) FROM events WHERE %s",
                 "SELECT customer, count(*) FROM events WHERE %s GROUP BY 1")) {
             assertThat(checker.explainRefresh(addNewLiteral(query))).as(query).doesNotContain("a summary");
             checker.checkRefresh(addNewLiteral(query));
@@ -123,23 +148,16 @@ class SummaryTest {
         waitForSummary("SELECT kind, sum(amount), sum(quantity), max(amount), min(score), max(kind) FROM events WHERE %s GROUP BY 1");
         String panel =
                 "SELECT kind, count(*), sum(amount), max(amount), min(score) FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
-        checker.checkRefresh("SELECT count(*) FROM events WHERE t > now() - interval '1 minute'");
-        AtomicReference<String> started = new AtomicReference<>();
-        await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
-            cluster.execute("CALL sonmar.tier('events')", writeInsert(14_000, 16_000));
-            started.set(addNewLiteral(panel));
-            assertThat(checker.explainRefresh(started.get()) + checker.explainRefresh(started.get()))
-                    .contains(CacheOutcome.FROM_SUMMARY.toCacheUse().explanation());
-        });
-        checker.checkRefresh(started.get());
+        String started = startFromSummary(panel);
+        checker.checkRefresh(started);
         cluster.execute(writeInsert(14_000, 16_000));
-        assertThat(checker.explainRefresh(started.get()))
+        assertThat(checker.explainRefresh(started))
                 .contains(CacheOutcome.REFRESHED.toCacheUse().explanation());
-        checker.checkRefresh(started.get());
+        checker.checkRefresh(started);
 
         // The window's start passes rows that have the extremums of their cells.
         for (String start : List.of("03:10:09", "03:14:00", "03:59:59", "04:30:00")) {
-            checker.checkRefresh(started.get().replace("03:10:07", start));
+            checker.checkRefresh(started.replace("03:10:07", start));
         }
 
         // A stored maximum of text cannot start a retractable state.
@@ -244,6 +262,19 @@ class SummaryTest {
             checker.checkRefresh(panel);
         }
         assertThat(summarizedCount).isGreaterThan(5);
+    }
+
+    /** Returns {@code panel} with a literal for which a view has started from a summary. */
+    private String startFromSummary(String panel) throws SQLException {
+        checker.checkRefresh("SELECT count(*) FROM events WHERE t > now() - interval '1 minute'");
+        AtomicReference<String> started = new AtomicReference<>();
+        await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
+            cluster.execute("CALL sonmar.tier('events')", writeInsert(14_000, 16_000));
+            started.set(addNewLiteral(panel));
+            assertThat(checker.explainRefresh(started.get()) + checker.explainRefresh(started.get()))
+                    .contains(CacheOutcome.FROM_SUMMARY.toCacheUse().explanation());
+        });
+        return started.get();
     }
 
     /** Repeats {@code query} until a summary covers all times and answers it, and checks that answer. */

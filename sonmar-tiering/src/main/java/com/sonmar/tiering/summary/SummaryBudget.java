@@ -26,7 +26,7 @@ record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnaps
     private static final double COLUMN_NANOS = 4;
     private static final double DIMENSION_NANOS = 5;
     private static final double MEASURE_NANOS = 3;
-    private static final double CELL_NANOS = 200;
+    private static final double STATE_NANOS = 40;
 
     /** Returns the rows that the first step of a backfill of {@code times} reads. */
     ArchivedTimes planFirstStep(TimeRanges times) {
@@ -65,7 +65,7 @@ record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnaps
             double fileRowCount = DataFileWriter.MAX_ROW_COUNT / 2.0;
             rowNanos += DIMENSION_NANOS * (1 + definition.dimensions().size())
                     + MEASURE_NANOS * definition.measures().size()
-                    + CELL_NANOS * estimator.sampleKeys(rows, definition).estimateKeyCount(fileRowCount) / fileRowCount;
+                    + STATE_NANOS * (definition.dimensions().size() + definition.measures().size()) * estimator.sampleKeys(rows, definition).estimateKeyCount(fileRowCount) / fileRowCount;
         }
         return rowNanos <= MAX_ROW_NANOS || rowNanos * rowsPerSecond <= MIN_CORE_FRACTION * 1e9;
     }

@@ -198,7 +198,7 @@ final class SummaryChooser {
                 .findFirst();
     }
 
-    /** A measure adds no cell, so the summary gets all that are in use. It also takes the dimensions of other demands while it stays small. */
+    /** A measure adds no cell, so the summary gets all that are in use if rounds can afford them. It also takes the dimensions of other demands while it stays small. */
     private Optional<Summary> defineSummary(
             SummaryBudget budget,
             List<Summary> planned,
@@ -221,7 +221,8 @@ final class SummaryChooser {
                         && admitsRounds(budget, planned, rows, summary, times);
         return Stream.of(SummaryTimes.MINUTE, SummaryTimes.HOUR)
                 .filter(bucketMicros -> bucketMicros <= key.maxBucketMicros())
-                .map(bucketMicros -> createSummary(measured, bucketMicros))
+                .flatMap(bucketMicros -> Stream.of(measured, key.definition())
+                        .map(definition -> createSummary(definition, bucketMicros)))
                 .filter(summary -> isAffordable.test(summary, 1.0))
                 .findFirst()
                 .map(smallest -> {
@@ -231,7 +232,7 @@ final class SummaryChooser {
                             .filter(otherKey -> bucketMicros <= otherKey.maxBucketMicros()
                                     && planned.stream().noneMatch(otherKey::isServedBy)
                                     && !otherKey.isServedBy(smallest))
-                            .map(otherKey -> measured.unite(otherKey.definition()))
+                            .map(otherKey -> smallest.definition().unite(otherKey.definition()))
                             .distinct()
                             .limit(MAX_UNION_ATTEMPT_COUNT)
                             .toList()) {

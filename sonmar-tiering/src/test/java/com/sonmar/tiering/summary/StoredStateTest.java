@@ -11,6 +11,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.AggregateResolver;
 import com.sonmar.execution.aggregate.StateRollup;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.Expression;
 import java.math.BigDecimal;
@@ -33,7 +34,7 @@ class StoredStateTest {
     @Test
     void statesHaveTheEncodingOfTheirVersion() {
         List<String> states = new ArrayList<>();
-        VALUES.forEach((type, values) -> List.of("count", "sum", "min", "max")
+        VALUES.forEach((type, values) -> List.of("count", "sum", "min", "max", "var_samp")
                 .forEach(function -> states.add(formatState(function, type, values))));
         assertThat(SummaryIndex.STATE_VERSION + "\n" + String.join("\n", states) + "\n")
                 .isEqualTo("""
@@ -61,12 +62,12 @@ class StoredStateTest {
     }
 
     private static String formatState(String function, DataType type, List<Object> values) {
-        AggregateCall call = new AggregateCall(
+        AggregateCall call = StoredStates.listStoredCalls(new AggregateCall(
                 function,
                 List.of(new Expression.ColumnReference(0, type)),
                 false,
                 null,
-                AggregateResolver.resolve(function, List.of(type)).resultType());
+                AggregateResolver.resolve(function, List.of(type)).resultType())).getFirst();
         VectorBuilder builder = new VectorBuilder(type, values.size());
         values.forEach(builder::appendObject);
         Batch states = new StateRollup(List.of(), List.of(call), BitSet.valueOf(new long[] {1}))

@@ -87,9 +87,9 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
         return SummaryDefinition.create(
                 dimensions.stream().map(getField),
                 Stream.concat(
-                        Stream.of(new SummaryDefinition.Measure("count", null)),
+                        Stream.of(SummaryDefinition.Measure.ROW_COUNT),
                         summedColumns.stream()
-                                .map(column -> new SummaryDefinition.Measure("sum", getField.apply(column)))));
+                                .map(column -> new SummaryDefinition.Measure("sum", getField.apply(column), null))));
     }
 
     SummaryIndex loadIndex() {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
 import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-class PlainExtremumsTest {
+class StoredStatesTest {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
 
     private final Random random = new Random(1);
@@ -31,7 +31,7 @@ class PlainExtremumsTest {
                 null));
         List<AggregateCall> counted = aggregation.getOutput().aggregates();
         List<AggregateCall> plain = counted.stream()
-                .flatMap(call -> PlainExtremums.replaceCall(call).stream())
+                .flatMap(call -> StoredStates.listStoredCalls(call).stream())
                 .toList();
         int knownCount = 0;
         for (int trial = 0; trial < 300; trial++) {
@@ -40,7 +40,7 @@ class PlainExtremumsTest {
             for (int cell = 0; cell < 4; cell++) {
                 List<Long> cellValues = drawValues(trial);
                 values.addAll(cellValues);
-                table.addStates(PlainExtremums.createConversion(aggregation.getOutput())
+                table.addStates(StoredStates.createConversion(aggregation.getOutput())
                         .apply(computeStates(plain, cellValues)));
             }
             assertThat(table.computeOriginalStates(null)).isPresent();
