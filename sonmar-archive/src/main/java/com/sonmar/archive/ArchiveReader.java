@@ -227,18 +227,8 @@ public final class ArchiveReader {
 
     /** Passes the rows that the snapshot does not delete to {@code consumer}, in file order. */
     public void readLiveRows(TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Batch> consumer) {
-        readLiveRows(table, file, ScanBounds.ALL, columns, consumer);
-    }
-
-    /** Like {@link #readLiveRows(TableDefinition, ArchiveFile, List, Consumer)}, for the row groups that may have a row within {@code bounds}. */
-    public void readLiveRows(
-            TableDefinition table,
-            ArchiveFile file,
-            ScanBounds bounds,
-            List<Integer> columns,
-            Consumer<Batch> consumer) {
         RoaringBitmap deleted = loadDeletedRows(file);
-        for (RowGroup rowGroup : listRowGroups(table, file, bounds)) {
+        for (RowGroup rowGroup : listRowGroups(table, file, ScanBounds.ALL)) {
             readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> consumer.accept(rows.selectLiveRows(deleted)));
         }
     }

@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -38,26 +39,27 @@ class StoredStateTest {
                 .forEach(function -> states.add(formatState(function, type, values))));
         assertThat(SummaryIndex.STATE_VERSION + "\n" + String.join("\n", states) + "\n")
                 .isEqualTo("""
-                2
+                3
                 count(integer): bigint 2
                 sum(integer): bigint 2, bigint 5, bigint 0
                 min(integer): integer -2
                 max(integer): integer 7
+                var_samp(integer): bytea 80 bytes with CRC-32 6bb80eba
                 count(bigint): bigint 2
                 sum(bigint): bigint 2, bigint -3, bigint 1
                 min(bigint): bigint 9223372036854775806
                 max(bigint): bigint 9223372036854775807
+                var_samp(bigint): bytea 96 bytes with CRC-32 2ed6ba5d
                 count(double precision): bigint 2
-                sum(double precision): bytea 000000000000000200000000000000000000000000000000fffe000d0000000099999a0\
-                0000000001999999900000000000000000000000000000000000000000000000000000000000000000000000000000000000\
-                00000000000000000000000000000000000000000000000000000830000000000000052da6b3cffffffffffffedb60000000\
-                0
+                sum(double precision): bytea 136 bytes with CRC-32 c02cc90f
                 min(double precision): double precision -1.0E100
                 max(double precision): double precision 0.1
+                var_samp(double precision): bytea 344 bytes with CRC-32 9a8f0237
                 count(numeric): bigint 2
-                sum(numeric): bigint 2, numeric 1000000000000000000000000000001.50
+                sum(numeric): bigint 2, numeric 1000000000000000000000000000001.50, bytea 6 bytes with CRC-32 4c4f94d2
                 min(numeric): numeric 1.50
                 max(numeric): numeric 1000000000000000000000000000000
+                var_samp(numeric): bytea 65 bytes with CRC-32 5d03ad50, bytea 6 bytes with CRC-32 4c4f94d2
                 """);
     }
 
@@ -77,7 +79,7 @@ class StoredStateTest {
                         states.columns().stream(),
                         (stateType, column) -> stateType + " "
                                 + (column.getObject(0) instanceof ByteString bytes
-                                        ? HexFormat.of().formatHex(bytes.bytes())
+                                        ? "%d bytes with CRC-32 %08x".formatted(bytes.bytes().length, Hashing.crc32().hashBytes(bytes.bytes()).asInt())
                                         : column.getObject(0)))
                 .collect(Collectors.joining(", ", function + "(" + type + "): ", ""));
     }
