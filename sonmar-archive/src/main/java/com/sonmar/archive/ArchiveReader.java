@@ -229,7 +229,8 @@ public final class ArchiveReader {
     public void readLiveRows(TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Batch> consumer) {
         RoaringBitmap deleted = loadDeletedRows(file);
         for (RowGroup rowGroup : listRowGroups(table, file, ScanBounds.ALL)) {
-            readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> consumer.accept(rows.selectLiveRows(deleted)));
+            readRowGroup(table, file, rowGroup, columns)
+                    .forEachRemaining(rows -> consumer.accept(rows.selectLiveRows(deleted)));
         }
     }
 

@@ -37,8 +37,9 @@ public final class NewLiterals extends Scenario {
     /** The summaries count as complete once their coverage has not changed for this long. */
     private static final Duration STABLE_COVERAGE_PERIOD = Duration.ofSeconds(10);
 
-    private static final String SUMMARY_QUERY = "SELECT dimensions::text, measures::text, finest_bucket::text, covered_hours%s"
-            + " FROM sonmar.summaries ORDER BY 1, 2, 3";
+    private static final String SUMMARY_QUERY =
+            "SELECT dimensions::text, measures::text, finest_bucket::text, covered_hours%s"
+                    + " FROM sonmar.summaries ORDER BY 1, 2, 3";
 
     private final List<Panel> panels = new ArrayList<>();
     private final FailureLog failures = new FailureLog();
@@ -87,10 +88,7 @@ public final class NewLiterals extends Scenario {
         attached.nodes().runStopped(() -> {});
         attached.target().closeIdleSessions();
         Phase restarted = measurePhase(run.getClient(), "After the restart");
-        ColdStart.fromTimeline(
-                        restarted.timeline,
-                        restarted.interval.startMicros(),
-                        restarted.interval.endMicros())
+        ColdStart.fromTimeline(restarted.timeline, restarted.interval.startMicros(), restarted.interval.endMicros())
                 .printReport(console);
         console.printFailures("Failed queries, including the warm-up", failures);
         console.printLine("%nSummaries: dimensions, measures, finest bucket, hours, cells, files, bytes");
@@ -122,7 +120,8 @@ public final class NewLiterals extends Scenario {
                     Latencies.formatMillis(phase.timeline.getLatencies(now).getMillis(99)),
                     coverage.rows().size());
         }
-        console.printLine("The summaries last changed %.0f s after the first query", Micros.toSeconds(changeMicros - start));
+        console.printLine(
+                "The summaries last changed %.0f s after the first query", Micros.toSeconds(changeMicros - start));
     }
 
     private Phase measurePhase(QueryClient client, String title) {

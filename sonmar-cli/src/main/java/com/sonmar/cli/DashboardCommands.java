@@ -294,7 +294,8 @@ final class DashboardCommands {
 
         @Override
         boolean runWorkload(Console console) {
-            long maxSeconds = warmUp.plus(duration.multipliedBy(2)).plusSeconds(10).toSeconds();
+            long maxSeconds =
+                    warmUp.plus(duration.multipliedBy(2)).plusSeconds(10).toSeconds();
             checkRange("--query-rate", queryRate, 1, NewLiterals.countPanels() / maxSeconds);
             return new DashboardBenchmark(new NewLiterals(toOptions(), console))
                     .runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS), DashboardBenchmark.Workload.STANDARD);

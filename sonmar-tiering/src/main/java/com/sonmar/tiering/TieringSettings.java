@@ -74,7 +74,8 @@ public final class TieringSettings {
             RETENTION_INTERVAL,
             PURGE_DELAY,
             SWEEP_INTERVAL,
-            SUMMARY_MAX_SIZE_FRACTION, SUMMARY_MAX_CELL_FRACTION);
+            SUMMARY_MAX_SIZE_FRACTION,
+            SUMMARY_MAX_CELL_FRACTION);
 
     private TieringSettings() {}
 }

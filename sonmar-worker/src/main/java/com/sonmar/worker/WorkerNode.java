@@ -1,7 +1,5 @@
 package com.sonmar.worker;
 
-import com.sonmar.execution.fragment.CacheUse;
-import java.util.Locale;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
@@ -22,6 +20,7 @@ import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.dispatch.WorkerProtocol.BlockPage;
 import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
 import com.sonmar.dispatch.WorkerProtocol.CountRequest;
+import com.sonmar.execution.fragment.CacheUse;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
@@ -59,6 +58,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -263,9 +263,16 @@ public final class WorkerNode implements RoleService {
         if (result.hasOutput() || result.getOutcome() == CacheOutcome.COLD) {
             scheduler.recordCacheHit();
         }
-        if (request instanceof CacheRequest.PanelRefresh && result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
+        if (request instanceof CacheRequest.PanelRefresh
+                && result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
             context.meterRegistry()
-                    .counter("sonmar.worker.new.views", "source", result.getOutcome().name().substring("FROM_".length()).toLowerCase(Locale.ROOT))
+                    .counter(
+                            "sonmar.worker.new.views",
+                            "source",
+                            result.getOutcome()
+                                    .name()
+                                    .substring("FROM_".length())
+                                    .toLowerCase(Locale.ROOT))
                     .increment();
         }
         return result;

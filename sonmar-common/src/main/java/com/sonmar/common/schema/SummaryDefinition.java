@@ -27,12 +27,15 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
 
     /** An aggregate of the column {@code argument} or of {@code formula}. {@code count(*)} has neither. */
     public record Measure(
-            String function, @Nullable Field argument, @Nullable SummaryFormula formula) {
+            String function,
+            @Nullable Field argument,
+            @Nullable SummaryFormula formula) {
         public static final Measure ROW_COUNT = new Measure("count", null, null);
 
         private String format(TableDefinition table) {
             String column = argument == null ? "*" : getName(argument, table);
-            return function + "(" + (formula == null ? column : formula.format(field -> getName(field, table), false)) + ")";
+            return function + "(" + (formula == null ? column : formula.format(field -> getName(field, table), false))
+                    + ")";
         }
 
         private Stream<Field> listFields() {
@@ -47,7 +50,7 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
                         .sorted(Comparator.comparingInt(
                                         (Measure measure) -> measure.argument instanceof Field field ? field.id : 0)
                                 .thenComparing(Measure::function)
-.thenComparing(measure -> measure.formula == null ? "" : measure.formula.toString()))
+                                .thenComparing(measure -> measure.formula == null ? "" : measure.formula.toString()))
                         .toList());
     }
 
@@ -68,8 +71,7 @@ public record SummaryDefinition(List<Field> dimensions, List<Measure> measures) 
     }
 
     public Stream<Field> listFields() {
-        return Stream.concat(
-                        dimensions.stream(), measures.stream().flatMap(Measure::listFields))
+        return Stream.concat(dimensions.stream(), measures.stream().flatMap(Measure::listFields))
                 .distinct();
     }
 

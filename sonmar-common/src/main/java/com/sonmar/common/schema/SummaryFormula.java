@@ -1,12 +1,14 @@
 package com.sonmar.common.schema;
 
-import com.sonmar.common.type.DataType;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import com.sonmar.common.collect.Transforms;
 import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.type.DataType;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A node of the expression that a summary's measure aggregates. It is stored, so it names columns by field and has no other state.
  *
@@ -33,7 +35,9 @@ public record SummaryFormula(
     String format(Function<SummaryDefinition.Field, String> getName, boolean isOperand) {
         boolean isFunction = Character.isLetter(operator.charAt(0));
         List<String> texts = Transforms.mapList(
-                operands, operand -> operand.format(getName, operator.equals(CAST) ? isOperand || type.equals(DataType.DOUBLE) : !isFunction));
+                operands,
+                operand -> operand.format(
+                        getName, operator.equals(CAST) ? isOperand || type.equals(DataType.DOUBLE) : !isFunction));
         return switch (operator) {
             case COLUMN -> getName.apply(requireNonNull(field));
             case CONSTANT -> requireNonNull(number);
@@ -42,7 +46,8 @@ public record SummaryFormula(
                 if (isFunction) {
                     yield operator + "(" + String.join(", ", texts) + ")";
                 }
-                String text = texts.size() == 1 ? operator + texts.getFirst() : String.join(" " + operator + " ", texts);
+                String text =
+                        texts.size() == 1 ? operator + texts.getFirst() : String.join(" " + operator + " ", texts);
                 yield isOperand ? "(" + text + ")" : text;
             }
         };

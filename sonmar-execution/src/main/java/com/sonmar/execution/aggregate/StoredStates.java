@@ -1,19 +1,21 @@
 package com.sonmar.execution.aggregate;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
-import com.sonmar.execution.plan.AggregateCall;
-import java.util.ArrayList;
+
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.type.DataType;
-import com.sonmar.execution.fragment.FragmentOutput;
-import java.util.List;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.type.Representation;
-import com.sonmar.common.type.TypeKind;
-import java.util.function.UnaryOperator;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
 /**
  * The states that a summary stores for an aggregate, which serve both its plain form and that of a {@link RetractableAggregation}.
  * An extremum is stored plain, with the count of its values. A sum or a dispersion of decimals of any scale is stored counted.
@@ -26,11 +28,13 @@ public final class StoredStates {
         if (!isCountedExtremum(call)) {
             return List.of(countsScales(call) ? RetractableAggregation.makeRetractable(call) : call);
         }
-        AggregateFunction plain =
-                AggregateFunction.forCall(call) == AggregateFunction.COUNTED_MIN ? AggregateFunction.MIN : AggregateFunction.MAX;
+        AggregateFunction plain = AggregateFunction.forCall(call) == AggregateFunction.COUNTED_MIN
+                ? AggregateFunction.MIN
+                : AggregateFunction.MAX;
         return List.of(
                 new AggregateCall(plain.getId(), call.arguments(), false, call.filter(), call.type()),
-                new AggregateCall(AggregateFunction.COUNT.getId(), call.arguments(), false, call.filter(), DataType.BIGINT));
+                new AggregateCall(
+                        AggregateFunction.COUNT.getId(), call.arguments(), false, call.filter(), DataType.BIGINT));
     }
 
     /** Returns what turns rows of the keys and the stored states of {@code aggregation} into its partial states. */
@@ -43,7 +47,8 @@ public final class StoredStates {
             List<Vector> states = new ArrayList<>(stored.columns().subList(0, column));
             for (AggregateCall call : aggregation.aggregates()) {
                 int columnCount = listStoredCalls(call).stream()
-                        .mapToInt(storedCall -> StateRollup.getStateTypes(storedCall).size())
+                        .mapToInt(storedCall ->
+                                StateRollup.getStateTypes(storedCall).size())
                         .sum();
                 states.addAll(convertStates(
                         call, new Batch(stored.columns().subList(column, column + columnCount), stored.rowCount())));

@@ -1,13 +1,12 @@
 package com.sonmar.execution.fragment;
 
-import com.sonmar.execution.aggregate.StoredStates;
-import java.util.function.UnaryOperator;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
 import com.sonmar.execution.aggregate.StateSlices;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

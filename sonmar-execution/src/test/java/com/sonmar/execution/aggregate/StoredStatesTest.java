@@ -1,20 +1,22 @@
 package com.sonmar.execution.aggregate;
 
-import com.sonmar.execution.plan.AggregateCall;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
 import com.sonmar.common.batch.Batch;
-import java.util.Collections;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.execution.fragment.FragmentOutput;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import com.sonmar.common.batch.LongVector;
-import com.google.common.primitives.Longs;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StoredStatesTest {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
 
@@ -27,7 +29,11 @@ class StoredStatesTest {
         RetractableAggregation aggregation = new RetractableAggregation(new FragmentOutput.PartialAggregate(
                 List.of(),
                 List.of(new AggregateCall(
-                        function, List.of(new Expression.ColumnReference(0, DataType.BIGINT)), false, null, DataType.BIGINT)),
+                        function,
+                        List.of(new Expression.ColumnReference(0, DataType.BIGINT)),
+                        false,
+                        null,
+                        DataType.BIGINT)),
                 null));
         List<AggregateCall> counted = aggregation.getOutput().aggregates();
         List<AggregateCall> plain = counted.stream()
@@ -40,8 +46,8 @@ class StoredStatesTest {
             for (int cell = 0; cell < 4; cell++) {
                 List<Long> cellValues = drawValues(trial);
                 values.addAll(cellValues);
-                table.addStates(StoredStates.createConversion(aggregation.getOutput())
-                        .apply(computeStates(plain, cellValues)));
+                table.addStates(
+                        StoredStates.createConversion(aggregation.getOutput()).apply(computeStates(plain, cellValues)));
             }
             assertThat(table.computeOriginalStates(null)).isPresent();
             while (!values.isEmpty()) {

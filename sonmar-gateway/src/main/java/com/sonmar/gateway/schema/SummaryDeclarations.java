@@ -52,10 +52,11 @@ final class SummaryDeclarations {
         SummaryQuery query = findFragment(view, aggregate)
                 .flatMap(SummaryQuery::analyze)
                 .filter(found -> found.findMaxBucketMicros(SAMPLE) > 0)
-                .orElseThrow(() -> createError(
-                        view,
-                        "its aggregates must be count, sum, avg, min, max, stddev or variance, without DISTINCT, of a column or"
-                                + " of numeric +, - and * (cast integer operands to numeric), and it must not divide the time column into periods shorter than a minute"));
+                .orElseThrow(
+                        () -> createError(
+                                view,
+                                "its aggregates must be count, sum, avg, min, max, stddev or variance, without DISTINCT, of a column or"
+                                        + " of numeric +, - and * (cast integer operands to numeric), and it must not divide the time column into periods shorter than a minute"));
         return new DeclaredSummary(
                 table.id(), query.definition(), query.times().findMinTime(), query.findMaxBucketMicros(SAMPLE));
     }

@@ -1,7 +1,5 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.incremental.summary.Formulas;
-import com.sonmar.execution.aggregate.StoredStates;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -12,6 +10,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
@@ -23,6 +22,7 @@ import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.time.Dates;
+import com.sonmar.incremental.summary.Formulas;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

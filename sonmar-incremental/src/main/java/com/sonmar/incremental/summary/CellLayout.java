@@ -1,6 +1,5 @@
 package com.sonmar.incremental.summary;
 
-import com.sonmar.execution.aggregate.StoredStates;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.schema.Column;
@@ -10,6 +9,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.AggregateResolver;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.StateRollup;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.Expression;
@@ -72,7 +72,8 @@ public record CellLayout(TableDefinition table, SummaryDefinition definition) {
                         Stream.ofNullable(measure.argument()).map(field -> referenceColumn(field.findIndex(table))),
                         Stream.ofNullable(measure.formula()).map(formula -> Formulas.toExpression(formula, table)))
                 .toList();
-        DataType type = AggregateResolver.resolve(measure.function(), ColumnMapping.getTypes(arguments)).resultType();
+        DataType type = AggregateResolver.resolve(measure.function(), ColumnMapping.getTypes(arguments))
+                .resultType();
         return StoredStates.listStoredCalls(new AggregateCall(measure.function(), arguments, false, null, type))
                 .getFirst();
     }

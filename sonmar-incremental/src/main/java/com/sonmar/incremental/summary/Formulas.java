@@ -1,21 +1,23 @@
 package com.sonmar.incremental.summary;
 
-import java.math.BigDecimal;
-import com.sonmar.functions.scalar.Casts;
-import com.sonmar.common.type.DataType;
-import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expressions;
-import java.util.function.Function;
-import java.util.List;
-import com.sonmar.functions.numeric.Numerics;
-import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.SummaryFormula;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
-import static java.util.Objects.requireNonNull;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.Casts;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
 /** Converts between the arguments of aggregates and their stored form. Only exact arithmetic that no row can fail has one. */
 public final class Formulas {
     private static final Set<String> FUNCTIONS = Set.of("+", "-", "*", "abs");
@@ -67,26 +69,26 @@ public final class Formulas {
     private static boolean isSupported(Expression expression, int maxDepth) {
         DataType type = expression.type();
         boolean isExact = Numerics.isExact(type.kind());
-        boolean isSupportedNode =
-                switch (expression) {
-                    case Expression.ColumnReference _ ->
-                        isExact && !type.equals(DataType.NUMERIC) && type.precision() <= MAX_DIGIT_COUNT;
-                    case Expression.Constant(Value value) ->
-                        isExact && value.object() != null && formatNumber(value).length() <= MAX_DIGIT_COUNT;
-                    case Expression.Cast cast ->
-                        (isExact || type.equals(DataType.DOUBLE))
-                                && !Casts.canFail(cast.operand().type(), type);
-                    case Expression.Coalesce _ -> isExact;
-                    // Integer arithmetic can overflow.
-                    case Expression.Call call -> type.kind() == TypeKind.NUMERIC && FUNCTIONS.contains(call.function());
-                    default -> false;
-                };
+        boolean isSupportedNode = switch (expression) {
+            case Expression.ColumnReference _ ->
+                isExact && !type.equals(DataType.NUMERIC) && type.precision() <= MAX_DIGIT_COUNT;
+            case Expression.Constant(Value value) ->
+                isExact && value.object() != null && formatNumber(value).length() <= MAX_DIGIT_COUNT;
+            case Expression.Cast cast ->
+                (isExact || type.equals(DataType.DOUBLE))
+                        && !Casts.canFail(cast.operand().type(), type);
+            case Expression.Coalesce _ -> isExact;
+            // Integer arithmetic can overflow.
+            case Expression.Call call -> type.kind() == TypeKind.NUMERIC && FUNCTIONS.contains(call.function());
+            default -> false;
+        };
         return isSupportedNode
                 && maxDepth > 0
                 && Expressions.getChildren(expression).stream().allMatch(child -> isSupported(child, maxDepth - 1));
     }
 
     private static String formatNumber(Value value) {
-        return Numerics.toBigDecimal(value.type(), requireNonNull(value.object())).toPlainString();
+        return Numerics.toBigDecimal(value.type(), requireNonNull(value.object()))
+                .toPlainString();
     }
 }

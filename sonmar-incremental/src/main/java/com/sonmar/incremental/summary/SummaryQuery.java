@@ -1,20 +1,20 @@
 package com.sonmar.incremental.summary;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
-import com.sonmar.common.schema.Column;
-import com.sonmar.execution.aggregate.StoredStates;
-import com.sonmar.execution.aggregate.RetractableAggregation;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.aggregate.AggregateFunction;
+import com.sonmar.execution.aggregate.RetractableAggregation;
+import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.Expression;
@@ -63,8 +63,10 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                 table.isKeyed() || !TimeColumn.hasMicroseconds(table) ? null : FlatFragment.flatten(fragment);
         CubePlan plan = flat == null
                         || !flat.aggregates().stream()
-                                .allMatch(call -> !call.distinct() && STORED_FUNCTIONS.containsKey(
-                                        StoredStates.listStoredCalls(call).getFirst().function()))
+                                .allMatch(call -> !call.distinct()
+                                        && STORED_FUNCTIONS.containsKey(StoredStates.listStoredCalls(call)
+                                                .getFirst()
+                                                .function()))
                 ? null
                 : catchDataError(() -> CubePlanner.planCells(flat));
         if (plan == null) {
@@ -74,7 +76,9 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         // A view needs the plain form of the counted state, whichever form this fragment has.
         List<Optional<SummaryDefinition.Measure>> measures = cube.aggregates().stream()
                 .flatMap(call -> Stream.concat(
-                        Stream.of(call), StoredStates.listStoredCalls(RetractableAggregation.makeRetractable(call)).stream().skip(1)))
+                        Stream.of(call),
+                        StoredStates.listStoredCalls(RetractableAggregation.makeRetractable(call)).stream()
+                                .skip(1)))
                 .map(call -> findMeasure(call, table, cube))
                 .toList();
         if (measures.stream().anyMatch(Optional::isEmpty)) {
@@ -194,7 +198,8 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         Expression argument = Iterables.getFirst(call.arguments(), Expressions.TRUE);
         if (function == AggregateFunction.COUNT
                 && (argument instanceof Expression.Constant
-                        || (argument instanceof Expression.ColumnReference && !getColumn(argument, table, cube).nullable()))) {
+                        || (argument instanceof Expression.ColumnReference
+                                && !getColumn(argument, table, cube).nullable()))) {
             return Optional.of(SummaryDefinition.Measure.ROW_COUNT);
         }
         String stored = requireNonNull(STORED_FUNCTIONS.get(call.function()));

@@ -166,7 +166,8 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
         stages.add(
                 (int) stages.stream().takeWhile(Stage.Filter.class::isInstance).count(),
                 new Stage.Filter(
-                        SummaryTimes.createPredicate(cellColumns.getFirst(), buckets), listIndexes(scanColumns.size())));
+                        SummaryTimes.createPredicate(cellColumns.getFirst(), buckets),
+                        listIndexes(scanColumns.size())));
         Map<Integer, List<ValueRange>> ranges =
                 new HashMap<>(TimeColumn.toBounds(cellTable, buckets).ranges());
         plan.dimensionBounds()

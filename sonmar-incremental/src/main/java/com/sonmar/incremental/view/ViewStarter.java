@@ -55,7 +55,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         SummaryIndex index = archive.loadSummaries(version.cut().entry());
         TimeRanges history = version.plan().findHistory().intersect(SummaryTimes.SUPPORTED);
         if (!index.summaries().isEmpty()
-                && planSummaryRead(version.plan().createStateFragment(), index, history).isPresent()) {
+                && planSummaryRead(version.plan().createStateFragment(), index, history)
+                        .isPresent()) {
             return CacheResult.of(CacheOutcome.FROM_SUMMARY);
         }
         try (MemoryBudget memory = stepper.pool().createBudget()) {
@@ -63,7 +64,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         }
     }
 
-    private CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
+    private CacheResult readCube(
+            IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
         return stepper.peers()
                 .readCube(
                         new CacheRequest.CubeRead(

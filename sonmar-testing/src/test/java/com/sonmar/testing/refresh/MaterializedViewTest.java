@@ -71,7 +71,10 @@ class MaterializedViewTest {
         checkQuery("SELECT store, avg(amount) FROM events WHERE t >= '2024-03-10 01:02:03' AND %s GROUP BY 1");
         assertThat(client.queryRows("SELECT view_names, dimensions, measures, finest_bucket FROM sonmar.summaries"))
                 .containsExactly(List.of(
-                        "{daily}", "{store,kind}", "{count(*),sum(amount),count(quantity),max(quantity),sum(score)}", "01:00:00"));
+                        "{daily}",
+                        "{store,kind}",
+                        "{count(*),sum(amount),count(quantity),max(quantity),sum(score)}",
+                        "01:00:00"));
 
         cluster.execute("DROP MATERIALIZED VIEW daily");
         await().atMost(TIMEOUT)
@@ -139,7 +142,7 @@ class MaterializedViewTest {
                 "SELECT count(*) FROM plain",
                 "SELECT count(*) FROM events JOIN timeless USING (id)",
                 "SELECT sum(amount / quantity) FROM events",
-"SELECT sum(quantity * 2) FROM events",
+                "SELECT sum(quantity * 2) FROM events",
                 "SELECT string_agg(kind, ',') FROM events",
                 "SELECT t, count(*) FROM events GROUP BY 1",
                 "SELECT date_trunc('second', t), count(*) FROM events GROUP BY 1")) {

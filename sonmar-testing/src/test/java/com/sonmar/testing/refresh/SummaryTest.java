@@ -114,10 +114,17 @@ class SummaryTest {
                 sum(amount * quantity), avg(-amount * 1.07 + 0.005), sum(coalesce(amount, 0)), sum(amount::float8), max(abs(amount - 50)),
                 sum(CASE WHEN kind = 'kind1' THEN -amount WHEN kind = 'kind0' THEN amount ELSE 0 END), sum(price * price), sum(weight),
                 avg(weight), stddev(amount), var_pop(amount), stddev_pop(quantity), variance(weight), stddev(quantity::numeric * amount)""";
-        String query = "SELECT date_trunc('day', t), " + measures + " FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
+        String query = "SELECT date_trunc('day', t), " + measures
+                + " FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
         waitForSummary(query.replace("t >= '2024-03-10 03:10:07+00' AND", ""));
-        assertThat(checker.runRefresh("SELECT measures FROM sonmar.summaries").rows().toString())
-                .contains("sum(amount * quantity)", "sum(coalesce(amount, 0", "sum(amount::float8)", "max(abs(amount - 50))");
+        assertThat(checker.runRefresh("SELECT measures FROM sonmar.summaries")
+                        .rows()
+                        .toString())
+                .contains(
+                        "sum(amount * quantity)",
+                        "sum(coalesce(amount, 0",
+                        "sum(amount::float8)",
+                        "max(abs(amount - 50))");
 
         // With a maximum of text the gateway reads the plain states, and without one a view reads the counted ones.
         String plain = query.replace(" FROM events", ", max(kind) FROM events");
@@ -136,7 +143,7 @@ class SummaryTest {
                 "SELECT count(*) FROM events WHERE extract(second FROM t) < 5 AND %s",
                 "SELECT max(t) FROM events WHERE %s",
                 "SELECT sum(amount / quantity) FROM events WHERE %s",
-"SELECT sum(quantity * 2) FROM events WHERE %s",
+                "SELECT sum(quantity * 2) FROM events WHERE %s",
                 "SELECT customer, count(*) FROM events WHERE %s GROUP BY 1")) {
             assertThat(checker.explainRefresh(addNewLiteral(query))).as(query).doesNotContain("a summary");
             checker.checkRefresh(addNewLiteral(query));
@@ -145,7 +152,8 @@ class SummaryTest {
 
     @Test
     void viewStartsFromASummaryAndFollowsTheLog() throws SQLException {
-        waitForSummary("SELECT kind, sum(amount), sum(quantity), max(amount), min(score), max(kind) FROM events WHERE %s GROUP BY 1");
+        waitForSummary(
+                "SELECT kind, sum(amount), sum(quantity), max(amount), min(score), max(kind) FROM events WHERE %s GROUP BY 1");
         String panel =
                 "SELECT kind, count(*), sum(amount), max(amount), min(score) FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
         String started = startFromSummary(panel);

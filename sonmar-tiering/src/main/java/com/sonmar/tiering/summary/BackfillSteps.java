@@ -2,7 +2,6 @@ package com.sonmar.tiering.summary;
 
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.archive.DataFileWriter;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.summary.SummaryTimes;
@@ -58,7 +57,8 @@ final class BackfillSteps {
 
     /** Returns the length of the part of {@code times} that is not in the future. */
     static long getPastLength(TimeRanges times) {
-        return times.intersect(TimeRanges.of(TimeRanges.MIN_TIME, readClockMicros())).getLength();
+        return times.intersect(TimeRanges.of(TimeRanges.MIN_TIME, readClockMicros()))
+                .getLength();
     }
 
     static long readClockMicros() {

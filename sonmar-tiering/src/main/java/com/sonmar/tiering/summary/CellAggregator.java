@@ -1,22 +1,16 @@
 package com.sonmar.tiering.summary;
 
-import com.sonmar.archive.FileBatch;
-import com.sonmar.common.concurrent.Futures;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.concurrent.Semaphore;
-import com.sonmar.common.concurrent.TaskGroup;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterators;
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.FileBatch;
 import com.sonmar.archive.IntegerRange;
-import com.sonmar.archive.RowGroup;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -35,11 +29,14 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.tiering.WriterPool;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Computes the cells of data files, with at most {@code maxBytes} for each file. */
 record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {

@@ -1,28 +1,29 @@
 package com.sonmar.tiering.summary;
 
-import com.sonmar.archive.ArchiveFile;
-import com.sonmar.archive.ArchiveReader;
-import com.sonmar.incremental.time.ArchivedTimes;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Comparator;
-import java.time.Duration;
-import com.sonmar.archive.FileBatch;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.FileBatch;
+import com.sonmar.archive.RowGroup;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import com.sonmar.archive.RowGroup;
-import com.sonmar.common.schema.ScanBounds;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.common.collect.Transforms;
 import java.util.TreeMap;
+
 /** Estimates the cells of one table's summaries from a sample of the dimensions, and from the row counts of the files. */
 final class CellEstimator {
     private static final int SAMPLED_ROW_GROUP_COUNT = 2;
@@ -63,7 +64,8 @@ final class CellEstimator {
         for (Map.Entry<Long, Double> change : densityChanges.entrySet()) {
             bucketRowCount = Math.max(0, bucketRowCount + change.getValue());
             long end = Objects.requireNonNullElse(densityChanges.higherKey(change.getKey()), change.getKey());
-            long bucketCount = buckets.intersect(TimeRanges.of(change.getKey(), end)).getLength() / bucketMicros;
+            long bucketCount =
+                    buckets.intersect(TimeRanges.of(change.getKey(), end)).getLength() / bucketMicros;
             if (bucketCount > 0) {
                 double bucketCellCount = sampleKeys(rows, definition).estimateKeyCount(bucketRowCount);
                 rowCount += bucketCount * bucketRowCount;

@@ -1,6 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.sonmar.archive.ArchiveFile;
@@ -16,6 +15,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.summary.CellLayout;
 import com.sonmar.incremental.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;

@@ -1,16 +1,16 @@
 package com.sonmar.tiering.summary;
 
-import java.util.Comparator;
-import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.incremental.summary.CellLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,13 +1,14 @@
 package com.sonmar.tiering.summary;
 
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.archive.summary.SummaryDemand;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import com.sonmar.archive.summary.Summary;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.archive.summary.SummaryDemand;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.incremental.time.TimeRanges;
+
 /** Collects one table's demands while new ones keep arriving, as when dashboards open. Thread-safe. */
 final class DemandQueue {
     static final int MAX_DEMAND_COUNT = 256;

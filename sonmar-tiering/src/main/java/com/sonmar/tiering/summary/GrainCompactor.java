@@ -1,6 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import java.util.function.Function;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -77,7 +77,11 @@ final class GrainCompactor {
      */
     List<Rewrite> writeRewrites(CellLayout layout, Summary.Grain grain, long nowMicros, boolean isBackfilling) {
         TableDefinition cellTable = layout.createCellTable();
-        List<ArchiveFile> oldFiles = selectOldFiles(cellTable, grain, nowMicros - OLD_AGE_MICROS, isBackfilling ? limits.maxOldFileCount() : MAX_SETTLED_OLD_FILE_COUNT);
+        List<ArchiveFile> oldFiles = selectOldFiles(
+                cellTable,
+                grain,
+                nowMicros - OLD_AGE_MICROS,
+                isBackfilling ? limits.maxOldFileCount() : MAX_SETTLED_OLD_FILE_COUNT);
         if (!oldFiles.isEmpty()) {
             return List.of(moveToPage(layout, grain, oldFiles));
         }
@@ -108,10 +112,17 @@ final class GrainCompactor {
         return summary.withCells(
                 SummaryTimes.toRanges(times.subtract(days)), Transforms.mapList(summary.grains(), grain -> {
                     List<Summary.Page> pages = SummaryTimes.selectPages(grain.pages(), removedDays);
-                    List<ArchiveFile> pagedFiles = removeCells(store.loadFiles(pages), removedDays, file -> merger.copyPagedFile(layout, file, removedDays));
+                    List<ArchiveFile> pagedFiles = removeCells(
+                            store.loadFiles(pages),
+                            removedDays,
+                            file -> merger.copyPagedFile(layout, file, removedDays));
                     return new Summary.Grain(
                                     grain.bucketMicros(),
-                                    removeCells(grain.files(), removedDays, file -> merger.mergeFiles(layout, grain.bucketMicros(), List.of(file), removedDays)),
+                                    removeCells(
+                                            grain.files(),
+                                            removedDays,
+                                            file -> merger.mergeFiles(
+                                                    layout, grain.bucketMicros(), List.of(file), removedDays)),
                                     grain.pages())
                             .replacePages(pages, writePages(pagedFiles));
                 }));
@@ -133,7 +144,8 @@ final class GrainCompactor {
     }
 
     /** Returns the earliest files that end before {@code endTime}, in whole periods, once there are more than {@code maxFileCount}. */
-    private List<ArchiveFile> selectOldFiles(TableDefinition cellTable, Summary.Grain grain, long endTime, int maxFileCount) {
+    private List<ArchiveFile> selectOldFiles(
+            TableDefinition cellTable, Summary.Grain grain, long endTime, int maxFileCount) {
         List<ArchiveFile> oldFiles = grain.files().stream()
                 .filter(file -> file.sortRange().max() < endTime - endTime % SummaryTimes.DAY)
                 .sorted(Comparator.comparingLong(file -> file.sortRange().min()))

@@ -1,13 +1,14 @@
 package com.sonmar.tiering.summary;
 
-import java.util.Arrays;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.key.GroupIndex;
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+
 /**
  * How often the keys of a sample occur, from which the distinct keys of any number of rows follow.
  *
@@ -43,6 +44,7 @@ record KeyFrequencies(ImmutableMultiset<Integer> frequencies, long rowCount) {
         double singletonCount = frequencies.count(1);
         double unseenCount = singletonCount * (singletonCount - 1) / (2 * (frequencies.count(2) + 1));
         double newSingletonCount = singletonCount * (targetRowCount - rowCount) / rowCount;
-        return frequencies.size() + (unseenCount <= 0 ? 0 : unseenCount * -Math.expm1(-newSingletonCount / unseenCount));
+        return frequencies.size()
+                + (unseenCount <= 0 ? 0 : unseenCount * -Math.expm1(-newSingletonCount / unseenCount));
     }
 }

@@ -1,14 +1,15 @@
 package com.sonmar.tiering.summary;
 
 import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.archive.DataFileWriter;
-import java.util.List;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.archive.summary.Summary;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
+import java.util.List;
+
 /** Decides, for one snapshot, whether a summary that queries demand is worth its cells and its CPU time in each round. */
 record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnapshot snapshot) {
     /** The cells of a small table may be large beside it. */
@@ -65,7 +66,11 @@ record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnaps
             double fileRowCount = DataFileWriter.MAX_ROW_COUNT / 2.0;
             rowNanos += DIMENSION_NANOS * (1 + definition.dimensions().size())
                     + MEASURE_NANOS * definition.measures().size()
-                    + STATE_NANOS * (definition.dimensions().size() + definition.measures().size()) * estimator.sampleKeys(rows, definition).estimateKeyCount(fileRowCount) / fileRowCount;
+                    + STATE_NANOS
+                            * (definition.dimensions().size()
+                                    + definition.measures().size())
+                            * estimator.sampleKeys(rows, definition).estimateKeyCount(fileRowCount)
+                            / fileRowCount;
         }
         return rowNanos <= MAX_ROW_NANOS || rowNanos * rowsPerSecond <= MIN_CORE_FRACTION * 1e9;
     }

@@ -1,33 +1,35 @@
 package com.sonmar.tiering.summary;
 
-import com.sonmar.archive.ArchiveReader;
-import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.incremental.time.ArchivedTimes;
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Comparator;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.archive.summary.SummaryDemand;
+import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import com.google.common.collect.Streams;
-import com.sonmar.archive.summary.Summary;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.archive.summary.SummaryDemand;
-import com.sonmar.archive.summary.SummaryIndex;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.incremental.time.TimeRanges;
-import static java.util.Objects.requireNonNull;
+
 /** Decides which summary serves each demand of one table. Only {@link #addDemand} is thread-safe. */
 final class SummaryChooser {
     /** The summaries of materialized views do not count. */
@@ -101,7 +103,9 @@ final class SummaryChooser {
             Function<Backfill, TimeRanges> findPart =
                     each -> findMissingTimes(index, each).intersect(step.times());
             rejectDemands(each -> !budget.admitsStep(step.restrictTo(findPart.apply(each)), each.summary));
-            assignments.values().forEach(each -> timesBySummary.merge(each.summary, findPart.apply(each), TimeRanges::unite));
+            assignments
+                    .values()
+                    .forEach(each -> timesBySummary.merge(each.summary, findPart.apply(each), TimeRanges::unite));
             timesBySummary.values().removeIf(TimeRanges::isEmpty);
         }
         return timesBySummary.entrySet().stream()
@@ -146,7 +150,8 @@ final class SummaryChooser {
                 .removeIf(key -> rejections.getIfPresent(key) != null
                         || !key.definition().matchesTable(budget.snapshot().getTable()));
         for (DemandQueue.Key key : demands.keySet().stream()
-                .sorted(Comparator.comparingInt(each -> -each.definition().dimensions().size()))
+                .sorted(Comparator.comparingInt(
+                        each -> -each.definition().dimensions().size()))
                 .toList()) {
             TimeRanges times = requireNonNull(demands.remove(key));
             Backfill assigned = assignments.get(key);
@@ -160,7 +165,9 @@ final class SummaryChooser {
                         lastDemandTimes.put(chosen.definition(), Instant.now());
                         assignments.put(
                                 key,
-                                new Backfill(chosen.copyShape(false), assigned == null ? times : times.unite(assigned.times)));
+                                new Backfill(
+                                        chosen.copyShape(false),
+                                        assigned == null ? times : times.unite(assigned.times)));
                     },
                     () -> rejections.put(key, true));
         }
@@ -175,7 +182,8 @@ final class SummaryChooser {
                     .findFirst()
                     .orElse(assignment.summary);
             planned.remove(current);
-            planned.add(current.withCells(SummaryTimes.toRanges(getTimes(current).unite(assignment.times)), current.grains()));
+            planned.add(current.withCells(
+                    SummaryTimes.toRanges(getTimes(current).unite(assignment.times)), current.grains()));
         }
         return planned;
     }
@@ -216,8 +224,8 @@ final class SummaryChooser {
                                 otherKeys.stream().map(DemandQueue.Key::definition),
                                 planned.stream().map(Summary::definition))
                         .flatMap(other -> other.measures().stream()));
-        BiPredicate<Summary, Double> isAffordable = (summary, fraction) ->
-                budget.hasFewCells(rows, summary, fraction * limits.maxCellFraction())
+        BiPredicate<Summary, Double> isAffordable =
+                (summary, fraction) -> budget.hasFewCells(rows, summary, fraction * limits.maxCellFraction())
                         && admitsRounds(budget, planned, rows, summary, times);
         return Stream.of(SummaryTimes.MINUTE, SummaryTimes.HOUR)
                 .filter(bucketMicros -> bucketMicros <= key.maxBucketMicros())
@@ -238,7 +246,8 @@ final class SummaryChooser {
                             .toList()) {
                         Summary union = createSummary(summary.definition().unite(other), bucketMicros);
                         // A dimension that the others determine, as a store does its region, adds no cell.
-                        if (isAffordable.test(union, budget.hasSameKeys(rows, summary, union) ? 1 : MAX_UNION_FRACTION)) {
+                        if (isAffordable.test(
+                                union, budget.hasSameKeys(rows, summary, union) ? 1 : MAX_UNION_FRACTION)) {
                             summary = union;
                         }
                     }
@@ -258,7 +267,8 @@ final class SummaryChooser {
                                         Stream.of(summary))
                                 .map(Summary::definition)
                                 .filter(definition -> definition.matchesTable(rows.table()))
-                                .toList(), budget.estimateRowsPerSecond());
+                                .toList(),
+                        budget.estimateRowsPerSecond());
     }
 
     private static boolean isOpenEnded(TimeRanges times) {
@@ -269,12 +279,14 @@ final class SummaryChooser {
     private static boolean isReplacedBy(Summary summary, Summary other) {
         return !other.hasSameShape(summary)
                 && other.definition().dimensions().equals(summary.definition().dimensions())
-                && other.includes(summary.definition(), summary.grains().getFirst().bucketMicros())
+                && other.includes(
+                        summary.definition(), summary.grains().getFirst().bucketMicros())
                 && getTimes(summary).subtract(getTimes(other)).isEmpty();
     }
 
     private void rejectDemands(Predicate<Backfill> isRejected) {
-        for (DemandQueue.Key key : List.copyOf(Maps.filterValues(assignments, isRejected::test).keySet())) {
+        for (DemandQueue.Key key :
+                List.copyOf(Maps.filterValues(assignments, isRejected::test).keySet())) {
             rejections.put(key, true);
             assignments.remove(key);
         }

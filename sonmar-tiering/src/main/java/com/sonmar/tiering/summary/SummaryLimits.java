@@ -1,9 +1,9 @@
 package com.sonmar.tiering.summary;
 
-import java.time.Duration;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.tiering.TieringSettings;
 import com.sonmar.tiering.WriterPool;
+import java.time.Duration;
 
 /**
  * Bounds the work on one table's summaries.

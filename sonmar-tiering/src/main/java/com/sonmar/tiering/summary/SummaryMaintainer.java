@@ -1,12 +1,10 @@
 package com.sonmar.tiering.summary;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Sets;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
-import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
@@ -28,14 +26,13 @@ import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.tiering.WriterPool;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -145,7 +142,8 @@ public final class SummaryMaintainer {
             hasWorked |= access.runBesideRounds(base -> findDeclaredBackfill(base)
                     .map(backfill -> new SummaryChooser.Backfill(
                             backfill.summary(),
-                            BackfillSteps.findStep(archive.loadSnapshot(base), backfill.times(), limits.stepRowCount())))
+                            BackfillSteps.findStep(
+                                    archive.loadSnapshot(base), backfill.times(), limits.stepRowCount())))
                     .filter(step -> runBackfillStep(base, List.of(step)))
                     .isPresent());
         }
@@ -198,7 +196,8 @@ public final class SummaryMaintainer {
     }
 
     private boolean dropSurplusSummary(TableEntry base) {
-        return chooser.findSurplusSummary(archive.loadSnapshot(base), archive.loadSummaries(base).summaries())
+        return chooser.findSurplusSummary(
+                        archive.loadSnapshot(base), archive.loadSummaries(base).summaries())
                 .filter(surplus -> {
                     chooser.rejectSummary(surplus);
                     return updateSummaries((_, summaries) -> summaries.stream()
@@ -211,7 +210,8 @@ public final class SummaryMaintainer {
     private boolean compactFiles(TableEntry base) {
         TableDefinition table = base.definition();
         long nowMicros = BackfillSteps.readClockMicros();
-        boolean isBackfilling = chooser.hasDemands() || findDeclaredBackfill(base).isPresent();
+        boolean isBackfilling =
+                chooser.hasDemands() || findDeclaredBackfill(base).isPresent();
         List<GrainCompactor.Rewrite> rewrites = new ArrayList<>();
         for (Summary summary : archive.loadSummaries(base).summaries()) {
             if (summary.definition().matchesTable(table)) {
@@ -219,7 +219,10 @@ public final class SummaryMaintainer {
                 readUnlessDamaged(
                                 table,
                                 () -> summary.grains().stream()
-                                        .flatMap(grain -> compactor.writeRewrites(layout, grain, nowMicros, isBackfilling).stream())
+                                        .flatMap(grain ->
+                                                compactor
+                                                        .writeRewrites(layout, grain, nowMicros, isBackfilling)
+                                                        .stream())
                                         .toList())
                         .ifPresentOrElse(rewrites::addAll, () -> dropSummary(summary.definition()));
             }
@@ -282,13 +285,15 @@ public final class SummaryMaintainer {
         List<ArchiveFile> scannedFiles = listFiles(base, times);
         List<CellWriter> writers = Transforms.mapList(
                 backfills,
-                backfill -> new CellWriter(table, backfill.summary(), limits.maxBytes() / backfills.size(), writerFactory));
+                backfill ->
+                        new CellWriter(table, backfill.summary(), limits.maxBytes() / backfills.size(), writerFactory));
         List<CellAggregator.Target> targets = IntStream.range(0, backfills.size())
                 .mapToObj(index -> new CellAggregator.Target(
                         writers.get(index).getCells(), backfills.get(index).times()))
                 .toList();
         Consumer<List<ArchiveFile>> addFiles = files -> {
-            aggregator.addRows(table, files, targets, Math.max(1, aggregator.pool().getThreadCount() / 2));
+            aggregator.addRows(
+                    table, files, targets, Math.max(1, aggregator.pool().getThreadCount() / 2));
             aggregator.pool().runJobs(writers, writer -> {
                 writer.getCells().flushCells();
                 return writer;
@@ -296,7 +301,8 @@ public final class SummaryMaintainer {
         };
         addFiles.accept(scannedFiles);
         return updateSummaries((head, summaries) -> {
-            // Files are immutable, so the cells are those of the head once its other files are added, provided that it has
+            // Files are immutable, so the cells are those of the head once its other files are added, provided that it
+            // has
             // all scanned ones. Otherwise, as after a compaction, an import or a TRUNCATE, the step is repeated later.
             Set<ArchiveFile> files = Set.copyOf(listFiles(head, times));
             if (head.archive() == null || needsCleanup(head) || !files.containsAll(scannedFiles)) {

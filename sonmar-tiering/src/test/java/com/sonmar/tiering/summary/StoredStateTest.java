@@ -1,10 +1,10 @@
 package com.sonmar.tiering.summary;
 
-import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorBuilder;
@@ -18,7 +18,6 @@ import com.sonmar.functions.expression.Expression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -65,11 +64,12 @@ class StoredStateTest {
 
     private static String formatState(String function, DataType type, List<Object> values) {
         AggregateCall call = StoredStates.listStoredCalls(new AggregateCall(
-                function,
-                List.of(new Expression.ColumnReference(0, type)),
-                false,
-                null,
-                AggregateResolver.resolve(function, List.of(type)).resultType())).getFirst();
+                        function,
+                        List.of(new Expression.ColumnReference(0, type)),
+                        false,
+                        null,
+                        AggregateResolver.resolve(function, List.of(type)).resultType()))
+                .getFirst();
         VectorBuilder builder = new VectorBuilder(type, values.size());
         values.forEach(builder::appendObject);
         Batch states = new StateRollup(List.of(), List.of(call), BitSet.valueOf(new long[] {1}))
@@ -79,7 +79,12 @@ class StoredStateTest {
                         states.columns().stream(),
                         (stateType, column) -> stateType + " "
                                 + (column.getObject(0) instanceof ByteString bytes
-                                        ? "%d bytes with CRC-32 %08x".formatted(bytes.bytes().length, Hashing.crc32().hashBytes(bytes.bytes()).asInt())
+                                        ? "%d bytes with CRC-32 %08x"
+                                                .formatted(
+                                                        bytes.bytes().length,
+                                                        Hashing.crc32()
+                                                                .hashBytes(bytes.bytes())
+                                                                .asInt())
                                         : column.getObject(0)))
                 .collect(Collectors.joining(", ", function + "(" + type + "): ", ""));
     }

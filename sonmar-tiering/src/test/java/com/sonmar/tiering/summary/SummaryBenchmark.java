@@ -1,10 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import static com.sonmar.incremental.summary.SummaryTimes.DAY;
 import static com.sonmar.incremental.summary.SummaryTimes.HOUR;
 import static com.sonmar.incremental.summary.SummaryTimes.MINUTE;
@@ -23,15 +18,18 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

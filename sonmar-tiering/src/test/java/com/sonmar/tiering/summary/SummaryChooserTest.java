@@ -1,37 +1,38 @@
 package com.sonmar.tiering.summary;
 
-import org.junit.jupiter.api.AfterEach;
-import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.incremental.time.ArchivedTimes;
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.sonmar.common.batch.Batch;
-import org.junit.jupiter.api.BeforeEach;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.type.DataType;
-import java.time.Duration;
-import com.sonmar.archive.IntegerRange;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import com.sonmar.common.batch.LongVector;
-import java.nio.file.Path;
-import java.util.Random;
-import com.sonmar.archive.SnapshotChange;
-import com.sonmar.archive.summary.Summary;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.archive.summary.SummaryDemand;
-import com.sonmar.archive.summary.SummaryIndex;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.common.schema.TableDefinition;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.common.collect.Transforms;
-import static org.assertj.core.api.Assertions.assertThat;
 import static com.sonmar.incremental.summary.SummaryTimes.DAY;
 import static com.sonmar.incremental.summary.SummaryTimes.HOUR;
 import static com.sonmar.incremental.summary.SummaryTimes.MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.common.collect.Iterables;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.IntegerRange;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.summary.Summary;
+import com.sonmar.archive.summary.SummaryDemand;
+import com.sonmar.archive.summary.SummaryIndex;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeRanges;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which summaries the demands of queries get. The table has two dense hours, after a sparse month. */
 class SummaryChooserTest {
@@ -165,7 +166,9 @@ class SummaryChooserTest {
         Summary summary = Iterables.getOnlyElement(fixture.loadIndex().summaries());
         List<Summary.Grain> grains = new ArrayList<>(summary.grains());
         Summary.Page page = new Summary.Page(
-                "page" + grains.getFirst().pages().size(), new IntegerRange(0, 0), new Summary.Totals(0, 0, sizeInBytes));
+                "page" + grains.getFirst().pages().size(),
+                new IntegerRange(0, 0),
+                new Summary.Totals(0, 0, sizeInBytes));
         grains.set(0, grains.getFirst().replacePages(List.of(), List.of(page)));
         fixture.commitChange(
                 new SnapshotChange.Summaries(SummaryIndex.of(List.of(summary.withCells(summary.times(), grains)))));
@@ -174,8 +177,8 @@ class SummaryChooserTest {
     private Batch drawRows(int rowCount, TimeRanges times) {
         long[] stores = random.longs(rowCount, 0, 400).toArray();
         return Batch.of(
-                LongVector.of(
-                        random.longs(rowCount, times.getStart(0), times.getEnd(0)).toArray()),
+                LongVector.of(random.longs(rowCount, times.getStart(0), times.getEnd(0))
+                        .toArray()),
                 LongVector.of(stores),
                 LongVector.of(Arrays.stream(stores).map(store -> store % 7).toArray()),
                 LongVector.of(random.longs(rowCount, 0, 4).toArray()),

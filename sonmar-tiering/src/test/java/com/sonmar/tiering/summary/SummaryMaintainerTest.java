@@ -1,6 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import java.time.Duration;
 import static com.sonmar.incremental.summary.SummaryTimes.DAY;
 import static com.sonmar.incremental.summary.SummaryTimes.HOUR;
 import static com.sonmar.incremental.summary.SummaryTimes.MINUTE;
@@ -27,6 +26,7 @@ import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
