@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Measures first executions of the panels over history, each for another store, before and after all nodes restart. */
 public final class NewLiterals extends Scenario {
     /** The summaries count as complete once their coverage has not changed for this long. */
-    private static final Duration STABLE_COVERAGE_PERIOD = Duration.ofSeconds(10);
+    private static final Duration STABLE_COVERAGE_PERIOD = Duration.ofSeconds(15);
 
     private static final String SUMMARY_QUERY =
             "SELECT dimensions::text, measures::text, finest_bucket::text, covered_hours%s"

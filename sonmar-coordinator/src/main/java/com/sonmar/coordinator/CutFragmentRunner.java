@@ -155,7 +155,7 @@ record CutFragmentRunner(
                 files.size(),
                 snapshot.findTotals().map(SnapshotTotals::fileCount).orElse(0L),
                 files.stream().mapToLong(ArchiveFile::getLiveRowCount).sum(),
-                tailChangeCount);
+                tailChangeCount, summaries.describeSummaries(table, bounds));
     }
 
     @Override
@@ -264,32 +264,25 @@ record CutFragmentRunner(
                 cut.getCatalog().getVersion(),
                 Positions.of(cut.getCut().positions()));
         if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
-            return refreshView(table, tableCut, fragment);
+            Runnable recordQuery = () -> summaries.advisor().recordQuery(table, fragment);
+            // A first execution over dense history takes long or times out, so it is also recorded beforehand.
+            CacheResult result = views.refreshView(
+                    tableCut,
+                    PrecomputedBounds.rewriteJoins(fragment),
+                    budget,
+                    recordQuery,
+                    (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
+                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
+            if (result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
+                recordQuery.run();
+            }
+            return result;
         }
         return archive.loadSnapshot(table).getRowCount() > CacheRequest.SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > CacheRequest.SMALL_TABLE_ROW_COUNT
                 ? CacheResult.of(
                         ViewRouter.isKeyLookup(fragment) ? CacheOutcome.KEY_LOOKUP : CacheOutcome.NOT_AGGREGATE)
                 : views.readSmallTable(tableCut, fragment, budget);
-    }
-
-    /** A first execution over dense history may time out, and demands its summary all the same. */
-    private CacheResult refreshView(TableEntry table, TableCut tableCut, Fragment fragment) {
-        boolean isNewView = true;
-        try {
-            CacheResult result = views.refreshView(
-                    tableCut,
-                    PrecomputedBounds.rewriteJoins(fragment),
-                    budget,
-                    (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
-                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
-            isNewView = result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW;
-            return result;
-        } finally {
-            if (isNewView) {
-                summaries.advisor().recordQuery(table, fragment);
-            }
-        }
     }
 
     private static TracedOutput toOutput(CacheResult result) {

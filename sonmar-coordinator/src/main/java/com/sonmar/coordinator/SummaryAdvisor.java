@@ -1,5 +1,7 @@
 package com.sonmar.coordinator;
 
+import java.util.Map;
+import com.sonmar.common.schema.TableDefinition;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.sonmar.archive.Archive;
@@ -51,8 +53,10 @@ final class SummaryAdvisor implements AutoCloseable {
             Thread.ofVirtual().name("summary-advisor").factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    private final Set<Shape> seenShapes = createExpiringSet(Duration.ofDays(1));
-    private final Set<MaintenanceRequest> sentRequests = createExpiringSet(Duration.ofSeconds(10));
+    /** The {@code now()} of each shape's first query, which may be recorded several times. */
+    private final Map<Shape, Long> firstMicrosByShape = createExpiringMap(Duration.ofDays(1));
+
+    private final Map<MaintenanceRequest, Boolean> sentRequests = createExpiringMap(Duration.ofSeconds(10));
 
     private record Shape(long tableId, SummaryDefinition definition) {}
 
@@ -64,7 +68,11 @@ final class SummaryAdvisor implements AutoCloseable {
 
     /** Records an aggregation that no existing view has answered. */
     void recordQuery(TableEntry table, Fragment fragment) {
-        if (minRowCount > 0 && archive.loadSnapshot(table).getRowCount() >= minRowCount) {
+        TableDefinition definition = table.definition();
+        if (minRowCount > 0 && !definition.isKeyed()
+                && !TimeColumn.toRanges(definition, fragment.bounds())
+                        .intersect(TimeColumn.getHistory(definition, fragment.context().nowMicros())).isEmpty()
+                && archive.loadSnapshot(table).getRowCount() >= minRowCount) {
             submitTask(() -> SummaryQuery.analyze(fragment)
                     .flatMap(query -> findDemand(table, query))
                     .ifPresent(demand -> sendRequest(
@@ -96,7 +104,7 @@ final class SummaryAdvisor implements AutoCloseable {
                                 .getLength()
                         < history.getLength() / 2
                 || ArchivedTimes.planFiles(archive.loadSnapshot(table), history).estimateRowCount() >= minRowCount;
-        if (!hasManyRows || seenShapes.add(new Shape(table.definition().id(), query.definition()))) {
+        if (!hasManyRows || firstMicrosByShape.computeIfAbsent(new Shape(table.definition().id(), query.definition()), _ -> nowMicros) == nowMicros) {
             return Optional.empty();
         }
         // A single window that reaches the present moves with it.
@@ -107,7 +115,7 @@ final class SummaryAdvisor implements AutoCloseable {
                         .toList())
                 .alignOutward(SummaryTimes.HOUR)
                 .intersect(SummaryTimes.SUPPORTED);
-        return Optional.of(new SummaryDemand(query.definition(), SummaryTimes.toRanges(hours), bucketMicros));
+        return Optional.of(new SummaryDemand(query.definition(), SummaryTimes.toRanges(hours), query.findMinBucketMicros(selectSample(history)), bucketMicros));
     }
 
     private static TimeRanges selectSample(TimeRanges times) {
@@ -116,7 +124,7 @@ final class SummaryAdvisor implements AutoCloseable {
     }
 
     private void sendRequest(MaintenanceRequest request) {
-        if (sentRequests.add(request)) {
+        if (sentRequests.putIfAbsent(request, true) == null) {
             maintenance.sendHint(request);
         }
     }
@@ -131,12 +139,12 @@ final class SummaryAdvisor implements AutoCloseable {
         });
     }
 
-    private static <T> Set<T> createExpiringSet(Duration lifetime) {
-        return Collections.newSetFromMap(Caffeine.newBuilder()
+    private static <K, V> Map<K, V> createExpiringMap(Duration lifetime) {
+        return Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MAX_DEMAND_COUNT)
-                .expireAfter(Expiry.<T, Boolean>creating((_, _) -> lifetime))
+                .expireAfter(Expiry.<K, V>creating((_, _) -> lifetime))
                 .build()
-                .asMap());
+.asMap();
     }
 }

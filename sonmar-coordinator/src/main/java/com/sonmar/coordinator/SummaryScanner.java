@@ -1,5 +1,10 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.summary.SummaryIndex;
@@ -82,6 +87,22 @@ record SummaryScanner(
         });
     }
 
+    /** Describes the summaries of {@code table} that cover some times within {@code bounds}. */
+    List<String> describeSummaries(TableEntry table, ScanBounds bounds) {
+        SummaryIndex index = archive.loadSummaries(table);
+        TimeRanges times = TimeColumn.toRanges(table.definition(), bounds);
+        return index.summaries().stream()
+                .filter(summary -> summary.definition().matchesTable(table.definition())
+                        && !SummaryTimes.findValidTimes(index, summary).intersect(times).isEmpty())
+                .map(summary -> formatDimensions(table, summary.definition()))
+                .distinct()
+                .toList();
+    }
+
+    private static String formatDimensions(TableEntry table, SummaryDefinition definition) {
+        return "by (" + String.join(", ", definition.formatDimensions(table.definition())) + ")";
+    }
+
     /** A damaged summary, or an error on a cell that the rows may not have, leaves the fragment to a scan. */
     private <R> Optional<R> runScans(
             TableEntry table, Fragment fragment, BiFunction<List<SplitScan>, CacheUse, R> runner) {
@@ -94,8 +115,7 @@ record SummaryScanner(
                         instanceof SummaryRead read)) {
             return Optional.empty();
         }
-        String explanation = "a summary by (%s)"
-                .formatted(String.join(", ", read.layout().definition().formatDimensions(table.definition())));
+        String explanation = "a summary " + formatDimensions(table, read.layout().definition());
         try {
             List<SplitScan> scans = new ArrayList<>(read.listCellScans(archive));
             scans.addAll(read.listRowScans(archive, table, cut.getCut().positions()));

@@ -61,11 +61,12 @@ final class ViewRouter {
                 createRequest(cut, fragment, null), (int) fragment.table().id(), budget);
     }
 
-    /** {@code scanner} runs an ordinary scan at the cut. */
+    /** {@code scanner} runs an ordinary scan at the cut, and {@code newPanelListener} runs before the first request for a panel. */
     CacheResult refreshView(
             TableCut cut,
             Fragment fragment,
             MemoryBudget budget,
+            Runnable newPanelListener,
             BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
         if (isKeyLookup(fragment)) {
             return CacheResult.of(CacheOutcome.KEY_LOOKUP);
@@ -73,6 +74,9 @@ final class ViewRouter {
         PanelTemplate.Split split = PanelTemplate.splitFragment(fragment);
         if (!(panelIds.findId(split.template()).orElse(null) instanceof PanelIds.PanelId id)) {
             return CacheResult.of(CacheOutcome.DEPENDS_ON_STATEMENT);
+        }
+        if (id.isNew()) {
+            newPanelListener.run();
         }
         int placementKey = id.placementKey();
         CacheRequest.PanelRefresh request = new CacheRequest.PanelRefresh(

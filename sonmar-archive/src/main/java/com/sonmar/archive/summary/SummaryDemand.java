@@ -8,6 +8,7 @@ import java.util.List;
  * A gateway's report of repeated queries that a summary with {@code definition} can answer.
  *
  * @param times those that the queries read or will read next; ascending
+ * @param minBucketMicros shorter buckets would not spare the queries any rows
  * @param maxBucketMicros longer buckets would leave the queries most of their rows to scan
  */
-public record SummaryDemand(SummaryDefinition definition, List<IntegerRange> times, long maxBucketMicros) {}
+public record SummaryDemand(SummaryDefinition definition, List<IntegerRange> times, long minBucketMicros, long maxBucketMicros) {}

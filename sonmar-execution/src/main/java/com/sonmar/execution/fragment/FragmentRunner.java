@@ -33,7 +33,7 @@ public interface FragmentRunner {
 
     /** The default is for a runner without an archive. */
     default ScanSummary summarizeScan(TableDefinition table, ScanBounds bounds) {
-        return new ScanSummary(0, 0, 0, estimateRowCount(table, bounds));
+        return new ScanSummary(0, 0, 0, estimateRowCount(table, bounds), List.of());
     }
 
     /** Like {@link #run}, and reports what was read and whether a cache answered. */

@@ -71,7 +71,7 @@ public final class Formulas {
         boolean isExact = Numerics.isExact(type.kind());
         boolean isSupportedNode = switch (expression) {
             case Expression.ColumnReference _ ->
-                isExact && !type.equals(DataType.NUMERIC) && type.precision() <= MAX_DIGIT_COUNT;
+                isExact;
             case Expression.Constant(Value value) ->
                 isExact && value.object() != null && formatNumber(value).length() <= MAX_DIGIT_COUNT;
             case Expression.Cast cast ->

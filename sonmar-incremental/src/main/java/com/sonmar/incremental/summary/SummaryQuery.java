@@ -124,6 +124,15 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
 
     /** Returns the longer of an hour and a minute whose buckets serve most of the bounded {@code sample} of the times, or 0. */
     public long findMaxBucketMicros(TimeRanges sample) {
+        return findBucketMicros(sample, sample.getLength() / 5 * 4);
+    }
+
+    /** Returns an hour if its buckets serve all of {@code sample}, and otherwise a minute. */
+    public long findMinBucketMicros(TimeRanges sample) {
+        return Math.max(SummaryTimes.MINUTE, findBucketMicros(sample, sample.getLength()));
+    }
+
+    private long findBucketMicros(TimeRanges sample, long minServedLength) {
         MixedBuckets mixed = catchDataError(() -> new MixedBuckets(plan, sample, fragment.context()));
         return mixed == null
                 ? 0
@@ -131,7 +140,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                         .filter(length -> SummaryTimes.alignInward(sample, length)
                                         .subtract(mixed.getTimes(length))
                                         .getLength()
-                                >= sample.getLength() / 5 * 4)
+                                >= minServedLength)
                         .findFirst()
                         .orElse(0);
     }

@@ -76,6 +76,8 @@ class MaterializedViewTest {
                         "{count(*),sum(amount),count(quantity),max(quantity),sum(score)}",
                         "01:00:00"));
 
+        assertThat(client.queryRows("EXPLAIN TABLE daily").toString()).contains("Summaries: by (store, kind)");
+
         cluster.execute("DROP MATERIALIZED VIEW daily");
         await().atMost(TIMEOUT)
                 .pollInSameThread()

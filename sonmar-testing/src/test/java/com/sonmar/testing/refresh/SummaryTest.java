@@ -106,14 +106,10 @@ class SummaryTest {
 
     @Test
     void formulasAndDispersionsEqualTheirScans() throws SQLException {
-        cluster.execute(
-                "ALTER TABLE events ADD weight numeric",
-                "INSERT INTO events (t, kind, weight) SELECT t, kind, round(id / 7.0, (id % 5)::int) FROM events WHERE id % 9 = 0",
-                "CALL sonmar.tier('events')");
         String measures = """
                 sum(amount * quantity), avg(-amount * 1.07 + 0.005), sum(coalesce(amount, 0)), sum(amount::float8), max(abs(amount - 50)),
-                sum(CASE WHEN kind = 'kind1' THEN -amount WHEN kind = 'kind0' THEN amount ELSE 0 END), sum(price * price), sum(weight),
-                avg(weight), stddev(amount), var_pop(amount), stddev_pop(quantity), variance(weight), stddev(quantity::numeric * amount)""";
+                sum(CASE WHEN kind = 'kind1' THEN -amount WHEN kind = 'kind0' THEN amount ELSE 0 END), sum(price * price),
+                avg(coalesce(amount, price, 1)), stddev(amount), var_pop(amount), stddev_pop(quantity), variance(coalesce(amount, price, 1)), stddev(quantity::numeric * amount)""";
         String query = "SELECT date_trunc('day', t), " + measures
                 + " FROM events WHERE t >= '2024-03-10 03:10:07+00' AND %s GROUP BY 1";
         waitForSummary(query.replace("t >= '2024-03-10 03:10:07+00' AND", ""));

@@ -26,7 +26,7 @@ final class DemandQueue {
      *
      * @param lengthClass separates times of very different lengths, such as a few dense hours and sparse years
      */
-    record Key(SummaryDefinition definition, long maxBucketMicros, int lengthClass) {
+    record Key(SummaryDefinition definition, long minBucketMicros, long maxBucketMicros, int lengthClass) {
         boolean isServedBy(Summary summary) {
             return summary.includes(definition, maxBucketMicros);
         }
@@ -40,6 +40,7 @@ final class DemandQueue {
         TimeRanges times = SummaryTimes.fromRanges(demand.times());
         Key key = new Key(
                 demand.definition(),
+demand.minBucketMicros(),
                 demand.maxBucketMicros(),
                 Long.numberOfLeadingZeros(BackfillSteps.getPastLength(times)) / 2);
         if (!demands.containsKey(key)) {

@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -25,8 +26,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Bounds the files that a query opens and that the index names, for one table's summaries. It commits nothing, and one
- * thread uses it.
+ * Bounds the files that a query opens and that the index names, for one table's summaries. It commits nothing.
+ * Thread-safe.
  *
  * <p>Small files are merged like data files. Late rows leave large files that span their whole period, so a period is
  * rewritten once many of its files overlap. Old periods are rewritten a last time, and move to pages.
@@ -47,7 +48,7 @@ final class GrainCompactor {
     private final SummaryLimits limits;
 
     /** Outputs of merges that gave as many files as they took. */
-    private final Set<String> finalPaths = new HashSet<>();
+    private final Set<String> finalPaths = ConcurrentHashMap.newKeySet();
 
     /** A change of a grain that keeps its states. */
     record Rewrite(

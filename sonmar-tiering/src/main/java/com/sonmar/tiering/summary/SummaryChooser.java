@@ -193,8 +193,8 @@ final class SummaryChooser {
             SummaryBudget budget, List<Summary> planned, DemandQueue.Key key, TimeRanges times) {
         return planned.stream()
                 .filter(key::isServedBy)
-                .sorted(Comparator.comparingLong(
-                        summary -> times.subtract(getTimes(summary)).getLength()))
+                .sorted(Comparator.comparingLong((Summary summary) -> times.subtract(getTimes(summary)).getLength())
+                        .thenComparingLong(summary -> Math.abs(summary.grains().getFirst().bucketMicros() - key.minBucketMicros())))
                 .filter(summary -> {
                     TimeRanges missing = times.subtract(getTimes(summary));
                     if (missing.isEmpty()) {
@@ -228,7 +228,7 @@ final class SummaryChooser {
                 (summary, fraction) -> budget.hasFewCells(rows, summary, fraction * limits.maxCellFraction())
                         && admitsRounds(budget, planned, rows, summary, times);
         return Stream.of(SummaryTimes.MINUTE, SummaryTimes.HOUR)
-                .filter(bucketMicros -> bucketMicros <= key.maxBucketMicros())
+                .filter(bucketMicros -> bucketMicros >= key.minBucketMicros() && bucketMicros <= key.maxBucketMicros())
                 .flatMap(bucketMicros -> Stream.of(measured, key.definition())
                         .map(definition -> createSummary(definition, bucketMicros)))
                 .filter(summary -> isAffordable.test(summary, 1.0))

@@ -35,7 +35,7 @@ public record SummaryLimits(
                 settings.get(TieringSettings.SUMMARY_MAX_CELL_FRACTION),
                 settings.get(TieringSettings.SUMMARY_MAX_SIZE_FRACTION),
                 Duration.ofMillis(1500),
-                64,
+                256,
                 1024);
     }
 

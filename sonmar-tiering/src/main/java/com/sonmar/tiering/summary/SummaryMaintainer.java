@@ -1,5 +1,7 @@
 package com.sonmar.tiering.summary;
 
+import com.google.common.collect.Streams;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.google.common.collect.Sets;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
@@ -212,21 +214,21 @@ public final class SummaryMaintainer {
         long nowMicros = BackfillSteps.readClockMicros();
         boolean isBackfilling =
                 chooser.hasDemands() || findDeclaredBackfill(base).isPresent();
+        List<Summary> compacted = archive.loadSummaries(base).summaries().stream()
+                .filter(summary -> summary.definition().matchesTable(table))
+                .toList();
+        List<Optional<List<GrainCompactor.Rewrite>>> results = runOnHalfOfThreads(
+                compacted,
+                summary -> readUnlessDamaged(table, () -> summary.grains().stream()
+                        .flatMap(grain -> compactor
+                                .writeRewrites(new CellLayout(table, summary.definition()), grain, nowMicros, isBackfilling)
+                                .stream())
+                        .toList()));
         List<GrainCompactor.Rewrite> rewrites = new ArrayList<>();
-        for (Summary summary : archive.loadSummaries(base).summaries()) {
-            if (summary.definition().matchesTable(table)) {
-                CellLayout layout = new CellLayout(table, summary.definition());
-                readUnlessDamaged(
-                                table,
-                                () -> summary.grains().stream()
-                                        .flatMap(grain ->
-                                                compactor
-                                                        .writeRewrites(layout, grain, nowMicros, isBackfilling)
-                                                        .stream())
-                                        .toList())
-                        .ifPresentOrElse(rewrites::addAll, () -> dropSummary(summary.definition()));
-            }
-        }
+        Streams.forEachPair(
+                compacted.stream(),
+                results.stream(),
+                (summary, result) -> result.ifPresentOrElse(rewrites::addAll, () -> dropSummary(summary.definition())));
         if (rewrites.isEmpty()) {
             compactSnapshotId = isBackfilling ? 0 : base.getSnapshotId();
             return false;
@@ -241,6 +243,14 @@ public final class SummaryMaintainer {
         return updateSummaries((_, summaries) -> Transforms.mapList(
                 summaries,
                 summary -> summary.withCells(summary.times(), Transforms.mapList(summary.grains(), applyRewrites))));
+    }
+
+    /** A job may take many seconds, so it leaves a pool of one thread to the rounds. */
+    private <T, R> List<R> runOnHalfOfThreads(List<T> inputs, Function<T, R> job) {
+        WriterPool pool = aggregator.pool();
+        return pool.getThreadCount() == 1
+                ? Transforms.mapList(inputs, job)
+                : TaskGroup.mapConcurrently(inputs, pool.getThreadCount() / 2, input -> pool.runJob(() -> job.apply(input)));
     }
 
     private boolean backfillDemands(TableEntry base) {

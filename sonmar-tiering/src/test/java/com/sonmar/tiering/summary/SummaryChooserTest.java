@@ -144,7 +144,7 @@ class SummaryChooserTest {
     private void demandSummary(TimeRanges times, List<Integer> dimensions, List<Integer> summedColumns) {
         fixture.getMaintainer()
                 .addDemand(new SummaryDemand(
-                        fixture.defineSummary(dimensions, summedColumns), SummaryTimes.toRanges(times), HOUR));
+                        fixture.defineSummary(dimensions, summedColumns), SummaryTimes.toRanges(times), MINUTE, HOUR));
     }
 
     /** Finishes the maintenance first. */
