@@ -155,7 +155,8 @@ record CutFragmentRunner(
                 files.size(),
                 snapshot.findTotals().map(SnapshotTotals::fileCount).orElse(0L),
                 files.stream().mapToLong(ArchiveFile::getLiveRowCount).sum(),
-                tailChangeCount, summaries.describeSummaries(table, bounds));
+                tailChangeCount,
+                summaries.describeSummaries(table, bounds));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package com.sonmar.coordinator;
 
-import java.util.Map;
-import com.sonmar.common.schema.TableDefinition;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.sonmar.archive.Archive;
@@ -11,6 +9,7 @@ import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.SummaryDefinition;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.summary.SummaryQuery;
@@ -20,9 +19,8 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -69,9 +67,12 @@ final class SummaryAdvisor implements AutoCloseable {
     /** Records an aggregation that no existing view has answered. */
     void recordQuery(TableEntry table, Fragment fragment) {
         TableDefinition definition = table.definition();
-        if (minRowCount > 0 && !definition.isKeyed()
+        if (minRowCount > 0
+                && !definition.isKeyed()
                 && !TimeColumn.toRanges(definition, fragment.bounds())
-                        .intersect(TimeColumn.getHistory(definition, fragment.context().nowMicros())).isEmpty()
+                        .intersect(TimeColumn.getHistory(
+                                definition, fragment.context().nowMicros()))
+                        .isEmpty()
                 && archive.loadSnapshot(table).getRowCount() >= minRowCount) {
             submitTask(() -> SummaryQuery.analyze(fragment)
                     .flatMap(query -> findDemand(table, query))
@@ -104,7 +105,10 @@ final class SummaryAdvisor implements AutoCloseable {
                                 .getLength()
                         < history.getLength() / 2
                 || ArchivedTimes.planFiles(archive.loadSnapshot(table), history).estimateRowCount() >= minRowCount;
-        if (!hasManyRows || firstMicrosByShape.computeIfAbsent(new Shape(table.definition().id(), query.definition()), _ -> nowMicros) == nowMicros) {
+        if (!hasManyRows
+                || firstMicrosByShape.computeIfAbsent(
+                                new Shape(table.definition().id(), query.definition()), _ -> nowMicros)
+                        == nowMicros) {
             return Optional.empty();
         }
         // A single window that reaches the present moves with it.
@@ -115,7 +119,11 @@ final class SummaryAdvisor implements AutoCloseable {
                         .toList())
                 .alignOutward(SummaryTimes.HOUR)
                 .intersect(SummaryTimes.SUPPORTED);
-        return Optional.of(new SummaryDemand(query.definition(), SummaryTimes.toRanges(hours), query.findMinBucketMicros(selectSample(history)), bucketMicros));
+        return Optional.of(new SummaryDemand(
+                query.definition(),
+                SummaryTimes.toRanges(hours),
+                query.findMinBucketMicros(selectSample(history)),
+                bucketMicros));
     }
 
     private static TimeRanges selectSample(TimeRanges times) {
@@ -145,6 +153,6 @@ final class SummaryAdvisor implements AutoCloseable {
                 .maximumSize(MAX_DEMAND_COUNT)
                 .expireAfter(Expiry.<K, V>creating((_, _) -> lifetime))
                 .build()
-.asMap();
+                .asMap();
     }
 }

@@ -1,16 +1,13 @@
 package com.sonmar.coordinator;
 
-import com.sonmar.common.schema.ScanBounds;
-import com.sonmar.common.schema.SummaryDefinition;
-import com.sonmar.incremental.summary.SummaryTimes;
-import com.sonmar.incremental.time.TimeColumn;
-import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.execution.exchange.Partitioning;
@@ -25,6 +22,9 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.SplitScan;
 import com.sonmar.incremental.summary.SummaryQuery;
 import com.sonmar.incremental.summary.SummaryRead;
+import com.sonmar.incremental.summary.SummaryTimes;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.Split;
 import java.util.ArrayList;
@@ -93,7 +93,9 @@ record SummaryScanner(
         TimeRanges times = TimeColumn.toRanges(table.definition(), bounds);
         return index.summaries().stream()
                 .filter(summary -> summary.definition().matchesTable(table.definition())
-                        && !SummaryTimes.findValidTimes(index, summary).intersect(times).isEmpty())
+                        && !SummaryTimes.findValidTimes(index, summary)
+                                .intersect(times)
+                                .isEmpty())
                 .map(summary -> formatDimensions(table, summary.definition()))
                 .distinct()
                 .toList();
@@ -115,7 +117,8 @@ record SummaryScanner(
                         instanceof SummaryRead read)) {
             return Optional.empty();
         }
-        String explanation = "a summary " + formatDimensions(table, read.layout().definition());
+        String explanation =
+                "a summary " + formatDimensions(table, read.layout().definition());
         try {
             List<SplitScan> scans = new ArrayList<>(read.listCellScans(archive));
             scans.addAll(read.listRowScans(archive, table, cut.getCut().positions()));

@@ -11,4 +11,5 @@ import java.util.List;
  * @param minBucketMicros shorter buckets would not spare the queries any rows
  * @param maxBucketMicros longer buckets would leave the queries most of their rows to scan
  */
-public record SummaryDemand(SummaryDefinition definition, List<IntegerRange> times, long minBucketMicros, long maxBucketMicros) {}
+public record SummaryDemand(
+        SummaryDefinition definition, List<IntegerRange> times, long minBucketMicros, long maxBucketMicros) {}

@@ -1,6 +1,7 @@
 package com.sonmar.execution.fragment;
 
 import java.util.List;
+
 /**
  * What a scan within some bounds covers in each tier.
  *
@@ -8,10 +9,16 @@ import java.util.List;
  * @param tailChangeCount the inserted, replaced and deleted rows in the log between the snapshot and the cut
  * @param summaries describes those that cover some of the times
  */
-public record ScanSummary(int selectedFileCount, long totalFileCount, long archiveRowCount, long tailChangeCount, List<String> summaries) {
+public record ScanSummary(
+        int selectedFileCount,
+        long totalFileCount,
+        long archiveRowCount,
+        long tailChangeCount,
+        List<String> summaries) {
     public String format() {
         return "Archive: " + archiveRowCount + " rows in " + selectedFileCount + " files, "
-                + (totalFileCount - selectedFileCount) + " files pruned. Tail: " + tailChangeCount + " changes" + (summaries.isEmpty() ? "" : ". Summaries: " + String.join(", ", summaries));
+                + (totalFileCount - selectedFileCount) + " files pruned. Tail: " + tailChangeCount + " changes"
+                + (summaries.isEmpty() ? "" : ". Summaries: " + String.join(", ", summaries));
     }
 
     public String formatReads(ReadCounts counts) {

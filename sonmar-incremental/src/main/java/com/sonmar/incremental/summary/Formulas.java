@@ -70,8 +70,7 @@ public final class Formulas {
         DataType type = expression.type();
         boolean isExact = Numerics.isExact(type.kind());
         boolean isSupportedNode = switch (expression) {
-            case Expression.ColumnReference _ ->
-                isExact;
+            case Expression.ColumnReference _ -> isExact;
             case Expression.Constant(Value value) ->
                 isExact && value.object() != null && formatNumber(value).length() <= MAX_DIGIT_COUNT;
             case Expression.Cast cast ->

@@ -40,7 +40,7 @@ final class DemandQueue {
         TimeRanges times = SummaryTimes.fromRanges(demand.times());
         Key key = new Key(
                 demand.definition(),
-demand.minBucketMicros(),
+                demand.minBucketMicros(),
                 demand.maxBucketMicros(),
                 Long.numberOfLeadingZeros(BackfillSteps.getPastLength(times)) / 2);
         if (!demands.containsKey(key)) {

@@ -1,6 +1,5 @@
 package com.sonmar.tiering.summary;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -18,10 +17,10 @@ import com.sonmar.tiering.CompactionPlanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 

@@ -193,8 +193,10 @@ final class SummaryChooser {
             SummaryBudget budget, List<Summary> planned, DemandQueue.Key key, TimeRanges times) {
         return planned.stream()
                 .filter(key::isServedBy)
-                .sorted(Comparator.comparingLong((Summary summary) -> times.subtract(getTimes(summary)).getLength())
-                        .thenComparingLong(summary -> Math.abs(summary.grains().getFirst().bucketMicros() - key.minBucketMicros())))
+                .sorted(Comparator.comparingLong((Summary summary) ->
+                                times.subtract(getTimes(summary)).getLength())
+                        .thenComparingLong(summary ->
+                                Math.abs(summary.grains().getFirst().bucketMicros() - key.minBucketMicros())))
                 .filter(summary -> {
                     TimeRanges missing = times.subtract(getTimes(summary));
                     if (missing.isEmpty()) {

@@ -1,8 +1,7 @@
 package com.sonmar.tiering.summary;
 
-import com.google.common.collect.Streams;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
@@ -17,6 +16,7 @@ import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.DeclaredSummary;
@@ -219,11 +219,17 @@ public final class SummaryMaintainer {
                 .toList();
         List<Optional<List<GrainCompactor.Rewrite>>> results = runOnHalfOfThreads(
                 compacted,
-                summary -> readUnlessDamaged(table, () -> summary.grains().stream()
-                        .flatMap(grain -> compactor
-                                .writeRewrites(new CellLayout(table, summary.definition()), grain, nowMicros, isBackfilling)
-                                .stream())
-                        .toList()));
+                summary -> readUnlessDamaged(
+                        table,
+                        () -> summary.grains().stream()
+                                .flatMap(grain -> compactor
+                                        .writeRewrites(
+                                                new CellLayout(table, summary.definition()),
+                                                grain,
+                                                nowMicros,
+                                                isBackfilling)
+                                        .stream())
+                                .toList()));
         List<GrainCompactor.Rewrite> rewrites = new ArrayList<>();
         Streams.forEachPair(
                 compacted.stream(),
@@ -250,7 +256,8 @@ public final class SummaryMaintainer {
         WriterPool pool = aggregator.pool();
         return pool.getThreadCount() == 1
                 ? Transforms.mapList(inputs, job)
-                : TaskGroup.mapConcurrently(inputs, pool.getThreadCount() / 2, input -> pool.runJob(() -> job.apply(input)));
+                : TaskGroup.mapConcurrently(
+                        inputs, pool.getThreadCount() / 2, input -> pool.runJob(() -> job.apply(input)));
     }
 
     private boolean backfillDemands(TableEntry base) {
