@@ -78,7 +78,7 @@ final class ErasedRows {
                 added.add(batch);
                 continue;
             }
-            List<List<@Nullable Object>> values = listValues(batch.selectRows(candidates, candidates.length));
+            List<List<@Nullable Object>> values = listValues(batch.selectRows(candidates.clone(), candidates.length));
             BitSet canceled = new BitSet();
             for (int index = 0; index < candidates.length; index++) {
                 canceled.set(candidates[index], unmatched.remove(values.get(index)));
