@@ -18,9 +18,6 @@ final class Placement {
     /** A new leader first copies what it lacks, so one that lags by more entries would stall writes. */
     private static final long MAX_LEADER_LAG = 64;
 
-    private static final Comparator<Node> BY_AVAILABILITY =
-            Comparator.comparing((Node node) -> !node.isWritable()).thenComparing(Node::isDraining);
-
     record Node(Replica replica, boolean isWritable, boolean isDraining) {}
 
     /**
@@ -38,17 +35,9 @@ final class Placement {
     /**
      * Returns each shard's replicas, the leader first, by rendezvous hashing with bounded loads. Distinct zones come
      * before balance, and few shards move when a node joins or leaves. A draining node is used only if
-     * too few others are writable. On a single host, the shards of up to three nodes have one leader.
+     * too few others are writable.
      */
     static List<List<Replica>> assignShards(List<Node> nodes, int shardCount) {
-        if (nodes.size() <= REPLICA_COUNT
-                && nodes.stream()
-                                .map(node -> node.replica().address().host())
-                                .distinct()
-                                .count()
-                        == 1) {
-            return Collections.nCopies(shardCount, orderForSharedLeader(nodes));
-        }
         int replicaCount = Math.min(REPLICA_COUNT, nodes.size());
         int remainingCount = Math.max(
                 1, (int) nodes.stream().filter(node -> !node.isDraining()).count());
@@ -69,7 +58,8 @@ final class Placement {
                 int maxCount = replicas.isEmpty() ? maxLeaderCount : maxFollowerCount;
                 Node chosen = Collections.min(
                         remainingNodes,
-                        BY_AVAILABILITY
+                        Comparator.comparing((Node node) -> !node.isWritable())
+                                .thenComparing(Node::isDraining)
                                 .thenComparing(
                                         node -> zones.contains(node.replica().zone()))
                                 .thenComparingInt(node -> Math.max(counts.getOrDefault(node, 0), maxCount - 1)));
@@ -81,17 +71,6 @@ final class Placement {
             assignment.add(List.copyOf(replicas));
         }
         return assignment;
-    }
-
-    /**
-     * One host has no network or cores to balance. With one leader, a write takes a third of the messages, and no follower's pause
-     * delays it. See journal/ingest-cost.md.
-     */
-    private static List<Replica> orderForSharedLeader(List<Node> nodes) {
-        return nodes.stream()
-                .sorted(BY_AVAILABILITY.thenComparing(node -> node.replica().name()))
-                .map(Node::replica)
-                .toList();
     }
 
     private static List<Node> rankNodes(List<Node> nodes, int shard) {
