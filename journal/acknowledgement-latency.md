@@ -48,6 +48,24 @@ Spill files, upload parts and the deletion of large objects are not paced.
 
 `O_DIRECT` for the write-ahead log lost: its median was 0.49 ms against 0.55 ms, and tiering and restarting workers would read from the device.
 
+## A regression from unsynced segment files
+
+On the idle machine, the p99 then was 858, 568 and 7,021 ms, against 188 to 271 ms before. The suspects were the paced syncs above and the workers' new segment files,
+about 7 GB each, which nothing synced. This kernel leaves dirty pages for 600 s, or until they are a tenth of the available memory, and then writes at the device's full speed
+into its one queue. A probe synced 64 KiB every 2 ms beside 256 files of 4 MiB, once, on a Xeon with a load average of 23:
+
+| The other writer | The probe's p99, ms | Its slowest sync |
+| --- | --- | --- |
+| None | 12 | 18 |
+| Writes to the page cache | 10 | 19 |
+| The write-back of those files | 188 | 188 |
+| Syncs each file, 20 ms apart | 8 | 31 |
+| Deletes all files at once; 10 ms apart | 31; 6 | 34; 14 |
+
+So paced syncs are harmless, and any file that grows without them is a later stall. Segment files were then synced one by one, at 32 MiB/s.
+
+The load generator changed at the same time: it now builds a body before its due time. That takes about 6 ms off each latency, and is no gain of the product.
+
 ## Garbage collection in log nodes
 
 Every write and refresh involves every log node, so each node's pauses count. These are single runs of `bench ingest --rate 1000000 --request-rows 4200`, with the

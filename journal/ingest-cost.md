@@ -81,6 +81,30 @@ We expected the first change to save a third, since wakeups were that prominent 
 | No cut round before an HTTP write | Not built. It is 3 of the 29 writes, and a body that was decoded for a stale definition cannot be read again. |
 | Larger reads of a request's body | Not built. The JDK's HTTP server reads at most 8 KiB at a time, at about 40 ns a row. |
 
+## Rejected: one leader for all shards
+
+Three log nodes hold all 17 shards, wherever the leaders are. A write to all shards costs this:
+
+| Leaders | Messages to stage it | Messages to commit it | Syncs, if none is shared | A tail reader's calls |
+| --- | --- | --- | --- | --- |
+| Balanced | 18 | 6 | 12 | 3 |
+| One | 6 | 6 | 6 | 1 |
+
+One pair of `bench ingest --rate 600000 --request-rows 2500 --clients 6 --tiering on`, on 8 cores of a Xeon with a load average of 110 to 135, in ns an event, with compilation:
+
+| Leaders | Log | Gateway | Workers | Load generator, which did not change |
+| --- | --- | --- | --- | --- |
+| Balanced | 2,703 | 1,429 | 1,549 | 1,289 |
+| One | 2,139 | 1,201 | 1,332 | 1,215 |
+
+The one leader had 54% of the log's CPU time, and so 27% more than a balanced node. It also sends every byte, about six times. So it suits only nodes on one host, for which commit 77acea0c chose it.
+It was removed: no real deployment gains, a benchmark on one machine would stop predicting a cluster, and most fault tests would meet only a follower. Closed-loop requests of 10 rows gained nothing: 4,534 a second against 4,907 in another pair.
+
+## The size of cached pages
+
+The log nodes' `write_bytes` was 1,514 MiB/s for 130 MiB/s of writes. Linux 6.16 and later caches an ext4 file in folios of the size of its first writes, which were 1 MiB of zeros,
+and counts and visits a whole folio for each append. With zeros in writes of 32 KiB, an append of 14 KB with its sync takes 23 to 31 µs of CPU time instead of 32 to 40, in three pairs.
+
 ## Not tried
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for

@@ -50,7 +50,7 @@ record EventsEndpoint(SessionServices services) {
             CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
                             && Longs.tryParse(length) instanceof Long byteCount
                             && byteCount >= 0
-&& byteCount <= MAX_RETAINED_BYTES
+                            && byteCount <= MAX_RETAINED_BYTES
                     ? writeAtCachedCatalog(upload, new BufferedInputStream(body, byteCount.intValue() + 1))
                     : writeBody(upload, body, readFreshCatalog(), _ -> {});
             long rowCount = outcome.rowCounts().getFirst();

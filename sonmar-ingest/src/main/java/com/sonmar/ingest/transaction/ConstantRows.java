@@ -1,9 +1,9 @@
 package com.sonmar.ingest.transaction;
-import com.google.common.hash.HashFunction;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
