@@ -31,6 +31,7 @@ import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -147,7 +148,18 @@ public final class Coordinator implements AutoCloseable {
             SummaryScanner summaries =
                     new SummaryScanner(archive, cut, workers, exchange, budget, usage, summaryAdvisor);
             FragmentRunner runner = new CutFragmentRunner(
-                    cut, options, archive, workers, views, summaries, budget, exchange, usage, call, tailRowCounts);
+                    cut,
+                    options,
+                    archive,
+                    workers,
+                    views,
+                    summaries,
+                    budget,
+                    exchange,
+                    usage,
+                    call,
+                    tailRowCounts,
+                    ConcurrentHashMap.newKeySet());
             JoinSideCache.Scope joinSideScope = options.cacheEnabled()
                     ? joinSides.createScope(cut::findTableVersion, options.timeZone())
                     : JoinSideCache.DISABLED;

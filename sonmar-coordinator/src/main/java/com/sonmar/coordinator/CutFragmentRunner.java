@@ -4,12 +4,14 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.SnapshotTotals;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.dispatch.WorkerProtocol;
+import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
 import com.sonmar.execution.fragment.CacheUse;
@@ -23,6 +25,7 @@ import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -32,17 +35,20 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
  * @param tailRowCounts recent estimates by table ID, shared by all queries
+ * @param newShapes the placement keys of the views that this query has asked for first. A second request would count as a repetition.
  */
 record CutFragmentRunner(
         PinnedCut cut,
@@ -55,7 +61,8 @@ record CutFragmentRunner(
         QueryExchange exchange,
         UserLimits.Usage usage,
         QueryStatistics.Call call,
-        TailEstimates tailRowCounts)
+        TailEstimates tailRowCounts,
+        Set<Integer> newShapes)
         implements FragmentRunner {
 
     /** With this many archived rows a table is too large to broadcast, whatever its tail. */
@@ -114,6 +121,34 @@ record CutFragmentRunner(
         Optional<TracedOutput> view = findView(fragment);
         view.ifPresent(output -> call.recordStage(output.cacheUse(), output.readCounts()));
         return view;
+    }
+
+    @Override
+    public Optional<ViewMirrors> findMirrors() {
+        return options.cacheEnabled() ? Optional.of(views.getMirrors()) : Optional.empty();
+    }
+
+    @Override
+    public Optional<MirrorRefresh> refreshMirror(Fragment fragment) {
+        List<CacheResult> replies = new ArrayList<>();
+        return views.findPlacementKey(PrecomputedBounds.rewriteJoins(fragment))
+                .flatMap(shape -> views.getMirrors().refreshMirror(fragment, shape, cursors -> {
+                    replies.add(runOnCache(getPlannedTable(fragment.table()), fragment, cursors));
+                    if (replies.getLast().getOutcome() == CacheOutcome.FIRST_EXECUTION) {
+                        newShapes.add(shape);
+                    }
+                    return Optional.of(replies.getLast())
+                            .filter(CacheResult::hasOutput)
+                            .map(CacheResult::batches);
+                }))
+                .map(version -> {
+                    CacheResult reply = replies.getLast();
+                    TracedOutput changes = toOutput(new CacheResult(
+                            reply.summary(),
+                            reply.batches().subList(1, reply.batches().size())));
+                    call.recordStage(changes.cacheUse(), changes.readCounts());
+                    return new MirrorRefresh(version, changes);
+                });
     }
 
     private Optional<TracedOutput> findView(Fragment fragment) {
@@ -254,6 +289,10 @@ record CutFragmentRunner(
     }
 
     private CacheResult runOnCache(TableEntry table, Fragment fragment) {
+        return runOnCache(table, fragment, null);
+    }
+
+    private CacheResult runOnCache(TableEntry table, Fragment fragment, @Nullable List<ChangeCursor> cursors) {
         if (!options.cacheEnabled()) {
             return CacheResult.of(CacheOutcome.DISABLED);
         }
@@ -265,15 +304,26 @@ record CutFragmentRunner(
                 cut.getCatalog().getVersion(),
                 Positions.of(cut.getCut().positions()));
         if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
+            if (!newShapes.isEmpty()
+                    && views.findPlacementKey(PrecomputedBounds.rewriteJoins(fragment))
+                            .filter(newShapes::contains)
+                            .isPresent()) {
+                return CacheResult.of(CacheOutcome.FIRST_EXECUTION);
+            }
             Runnable recordQuery = () -> summaries.advisor().recordQuery(table, fragment);
             // A first execution over dense history takes long or times out, so it is also recorded beforehand.
             CacheResult result = views.refreshView(
                     tableCut,
                     PrecomputedBounds.rewriteJoins(fragment),
+                    cursors,
                     budget,
                     recordQuery,
                     (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
                             .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
+            call.recordViewOutput(result.batches().stream()
+                    .skip(cursors == null ? 0 : 1)
+                    .mapToLong(Batch::rowCount)
+                    .sum());
             if (result.getOutcome().toCacheUse().kind() == CacheUse.Kind.NEW_VIEW) {
                 recordQuery.run();
             }

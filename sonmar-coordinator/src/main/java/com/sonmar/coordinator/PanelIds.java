@@ -69,6 +69,13 @@ final class PanelIds {
                 .or(() -> PreparedPanel.create(template).map(panel -> addId(key, panel)));
     }
 
+    /** Like {@link #findId}, but a new template stays new. */
+    Optional<Integer> findPlacementKey(PanelTemplate template) {
+        return Optional.ofNullable(ids.getIfPresent(createKey(template)))
+                .map(PanelId::placementKey)
+                .or(() -> PreparedPanel.create(template).map(PreparedPanel::getPlacementKey));
+    }
+
     private PanelId addId(Key key, PreparedPanel panel) {
         Hasher hasher = Hashing.sha256().newHasher().putBytes(WireCodec.encode(key.template, PanelTemplate.class));
         key.buildDigests.forEach(digest -> hasher.putBytes(digest.asBytes()));

@@ -24,6 +24,7 @@ public final class QueryStatistics {
     /**
      * @param sql the shape's first statement
      * @param scanCount the calls in which some stage was not answered from a cache
+     * @param viewGroupCount the groups that views have sent to the gateway
      * @param lastScanReason null if no call has scanned
      */
     public record Totals(
@@ -37,6 +38,7 @@ public final class QueryStatistics {
             long totalNanos,
             long maxNanos,
             long readRowCount,
+            long viewGroupCount,
             @Nullable String lastScanReason) {
         Totals add(Totals later) {
             return new Totals(
@@ -50,6 +52,7 @@ public final class QueryStatistics {
                     totalNanos + later.totalNanos,
                     Math.max(maxNanos, later.maxNanos),
                     readRowCount + later.readRowCount,
+                    viewGroupCount + later.viewGroupCount,
                     later.lastScanReason != null ? later.lastScanReason : lastScanReason);
         }
     }
@@ -63,6 +66,7 @@ public final class QueryStatistics {
         private final QueryOptions options;
         private final long startNanos = System.nanoTime();
         private long readRowCount;
+        private long viewGroupCount;
         private long largestScanRowCount = -1;
         private @Nullable String scanReason;
         private boolean hasSucceeded;
@@ -80,6 +84,10 @@ public final class QueryStatistics {
                 largestScanRowCount = rowCount;
                 scanReason = cacheUse.explanation();
             }
+        }
+
+        synchronized void recordViewOutput(long groupCount) {
+            viewGroupCount += groupCount;
         }
 
         synchronized void recordSuccess() {
@@ -102,6 +110,7 @@ public final class QueryStatistics {
                         nanos,
                         nanos,
                         readRowCount,
+                        viewGroupCount,
                         scanReason);
                 totalsByShape.asMap().merge(new Key(userId, shapeHash), call, Totals::add);
             }

@@ -4,12 +4,15 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.dispatch.CacheClient;
+import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -32,7 +35,10 @@ final class ViewRouter {
     /** A larger state stays on the workers that scanned it. */
     private static final long MAX_SEED_BYTES = 32 << 20;
 
+    private static final double MIRROR_HEAP_FRACTION = 0.25;
+
     private final CacheClient cache;
+    private final ViewMirrors mirrors = new ViewMirrors(MemoryTree.PROCESS.getShareBytes(MIRROR_HEAP_FRACTION));
     private final PanelIds panelIds = new PanelIds();
     private final LatestRows latestRows = new LatestRows();
     private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
@@ -56,15 +62,28 @@ final class ViewRouter {
         return latestRows;
     }
 
+    ViewMirrors getMirrors() {
+        return mirrors;
+    }
+
+    /** Returns a hash that all refreshes of the view of {@code fragment} share, if it can have one. */
+    Optional<Integer> findPlacementKey(Fragment fragment) {
+        return panelIds.findPlacementKey(PanelTemplate.splitFragment(fragment).template());
+    }
+
     CacheResult readSmallTable(TableCut cut, Fragment fragment, MemoryBudget budget) {
         return cache.refreshView(
                 createRequest(cut, fragment, null), (int) fragment.table().id(), budget);
     }
 
-    /** {@code scanner} runs an ordinary scan at the cut, and {@code newPanelListener} runs before the first request for a panel. */
+    /**
+     * {@code scanner} runs an ordinary scan at the cut, and {@code newPanelListener} runs before the first request for a panel.
+     * {@code cursors} are those of {@link CacheRequest.PanelRefresh}.
+     */
     CacheResult refreshView(
             TableCut cut,
             Fragment fragment,
+            @Nullable List<ChangeCursor> cursors,
             MemoryBudget budget,
             Runnable newPanelListener,
             BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
@@ -85,6 +104,7 @@ final class ViewRouter {
                 split.template(),
                 split.times(),
                 fragment.context().nowMicros(),
+                cursors,
                 CacheRequest.Effort.LOAD_ROWS);
         CacheResult result =
                 cache.refreshView(id.isNew() ? request : request.withoutTemplate(), request, placementKey, budget);
@@ -102,7 +122,9 @@ final class ViewRouter {
                 oversizedSeeds.put(key, true);
                 return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
             }
-            return cache.refreshView(createRequest(cut, fragment, seed.get()), placementKey, budget);
+            CacheResult states = cache.refreshView(createRequest(cut, fragment, seed.get()), placementKey, budget);
+            // A seed's reply has states rather than changes.
+            return cursors != null && states.hasOutput() ? cache.refreshView(request, placementKey, budget) : states;
         };
         List<CacheResult> seeded = new ArrayList<>();
         seedScans.get(key, _ -> new SingleFlight()).runOrAwait(() -> seeded.add(seeder.get()));

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,66 @@ final class AggregateExecutor {
 
     /** Returns the groups, ordered by key. */
     PipelineRelation executeAggregate(PipelineRelation input, List<Expression> keys, List<AggregateCall> calls) {
-        // The aggregates that share a pass have one distinct argument; the empty list stands for none.
+        Map<List<Expression>, List<AggregateCall>> passes = groupIntoPasses(calls);
+        List<PipelineRelation> passResults = Lists.mapConcurrently(
+                List.copyOf(passes.entrySet()),
+                pass -> pass.getKey().isEmpty()
+                        ? mergePartials(input, keys, pass.getValue(), null)
+                        : readValueSummary(input, keys, pass.getKey().getFirst(), pass.getValue())
+                                .orElseGet(() -> aggregateDistinctValues(
+                                        input, keys, pass.getKey().getFirst(), pass.getValue())));
+        return combinePasses(passResults, keys.size(), findResultIndexes(calls, passes));
+    }
+
+    /** Returns whether each pass of {@code calls} has states, or is a {@link ValueSummary}. */
+    static boolean canUseViews(List<AggregateCall> calls) {
+        return groupIntoPasses(calls).entrySet().stream()
+                .allMatch(pass -> pass.getKey().isEmpty()
+                        || ValueSummary.isSupported(
+                                new FragmentOutput.PartialAggregate(List.of(), pass.getValue(), null)));
+    }
+
+    static boolean hasPartialState(AggregateCall call) {
+        return findGroupedArgument(call).isEmpty();
+    }
+
+    /** Like {@link #executeAggregate}, if {@code passExecutor} returns the keys and the results of each pass. */
+    Optional<PipelineRelation> executePasses(
+            FragmentOutput.PartialAggregate aggregation,
+            Function<FragmentOutput.PartialAggregate, Optional<Batch>> passExecutor) {
+        List<Expression> keys = aggregation.groupKeys();
+        Map<List<Expression>, List<AggregateCall>> passes = groupIntoPasses(aggregation.aggregates());
+        List<FragmentOutput.PartialAggregate> outputs = new ArrayList<>();
+        for (Map.Entry<List<Expression>, List<AggregateCall>> pass : passes.entrySet()) {
+            outputs.add(
+                    pass.getKey().isEmpty()
+                            ? new FragmentOutput.PartialAggregate(
+                                    keys, pass.getValue(), passes.size() == 1 ? aggregation.limit() : null)
+                            : new FragmentOutput.PartialAggregate(
+                                    keys,
+                                    replaceArguments(
+                                            pass.getValue(), pass.getKey().getFirst()),
+                                    null));
+            if (!pass.getKey().isEmpty() && !ValueSummary.isSupported(outputs.getLast())) {
+                return Optional.empty();
+            }
+        }
+        List<PipelineRelation> passResults = Lists.mapConcurrently(
+                        outputs,
+                        output -> passExecutor
+                                .apply(output)
+                                .map(results -> orderResults(results, keys, output.aggregates())))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        return passResults.size() < passes.size()
+                ? Optional.empty()
+                : Optional.of(
+                        combinePasses(passResults, keys.size(), findResultIndexes(aggregation.aggregates(), passes)));
+    }
+
+    /** The aggregates that share a pass have one distinct argument; the empty list stands for none. */
+    private static Map<List<Expression>, List<AggregateCall>> groupIntoPasses(List<AggregateCall> calls) {
         Map<List<Expression>, List<AggregateCall>> passes = new LinkedHashMap<>();
         for (AggregateCall call : calls) {
             passes.computeIfAbsent(findGroupedArgument(call), _ -> new ArrayList<>())
@@ -70,20 +130,25 @@ final class AggregateExecutor {
         if (passes.isEmpty()) {
             passes.put(List.of(), List.of());
         }
-        List<PipelineRelation> passResults = Lists.mapConcurrently(
-                List.copyOf(passes.entrySet()),
-                pass -> pass.getKey().isEmpty()
-                        ? mergePartials(input, keys, pass.getValue(), null)
-                        : readValueSummary(input, keys, pass.getKey().getFirst(), pass.getValue())
-                                .orElseGet(() -> aggregateDistinctValues(
-                                        input, keys, pass.getKey().getFirst(), pass.getValue())));
-        if (passResults.size() == 1) {
-            return passResults.getFirst();
-        }
+        return passes;
+    }
 
-        List<AggregateCall> callsInPassOrder =
-                passes.values().stream().flatMap(List::stream).toList();
-        return combinePasses(passResults, keys.size(), Transforms.mapList(calls, callsInPassOrder::indexOf));
+    private static List<Integer> findResultIndexes(
+            List<AggregateCall> calls, Map<List<Expression>, List<AggregateCall>> passes) {
+        return Transforms.mapList(
+                calls, passes.values().stream().flatMap(List::stream).toList()::indexOf);
+    }
+
+    /** {@code argument} includes the filter of each call. */
+    private static List<AggregateCall> replaceArguments(List<AggregateCall> calls, Expression argument) {
+        return Transforms.mapList(calls, call -> call.withArgument(argument).withFilter(Expressions.TRUE));
+    }
+
+    private PipelineRelation orderResults(Batch results, List<Expression> keys, List<AggregateCall> calls) {
+        return orderGroups(
+                Source.Local.of(runner.retainRows(results)),
+                ColumnMapping.createReferences(getResultTypes(keys, calls), 0),
+                keys.size());
     }
 
     /**
@@ -130,6 +195,9 @@ final class AggregateExecutor {
 
     /** Like {@link #mergePasses}, for passes that all have the same groups, so that sorting aligns their rows. */
     private PipelineRelation combinePasses(List<PipelineRelation> passes, int keyCount, List<Integer> resultIndexes) {
+        if (passes.size() == 1) {
+            return passes.getFirst();
+        }
         if (runner.estimateSourceRowCount(passes.getFirst()) > MAX_SORTED_GROUP_COUNT) {
             return mergePasses(passes, keyCount, resultIndexes);
         }
@@ -254,27 +322,36 @@ final class AggregateExecutor {
                 limit);
     }
 
-    /** Lets a sum read a narrow decimal rather than its cast to the unconstrained type, which is boxed. */
+    /** Like {@link #narrowBoundArgument}, if the argument has the same narrow type in each branch. */
     private AggregateCall narrowArgument(PipelineRelation input, AggregateCall call) {
-        AggregateFunction function = AggregateFunction.forCall(call);
-        if ((function != AggregateFunction.SUM && function != AggregateFunction.AVG)
-                || !call.arguments().getFirst().type().equals(DataType.NUMERIC)) {
+        if (!sumsBoxedValues(call)) {
             return call;
         }
         Expression argument = call.arguments().getFirst();
-        List<DataType> operandTypes = input.branches().stream()
-                .map(branch -> branch.bindExpression(argument, context))
-                .map(bound ->
-                        bound instanceof Expression.Cast cast ? cast.operand().type() : bound.type())
+        List<DataType> types = input.branches().stream()
+                .map(branch -> narrowBoundArgument(call.withArgument(branch.bindExpression(argument, context))))
+                .map(bound -> bound.arguments().getFirst().type())
                 .distinct()
                 .toList();
-        DataType narrowType = operandTypes.getFirst();
-        if (operandTypes.size() > 1 || narrowType.kind() != TypeKind.NUMERIC || narrowType.scale() < 0) {
-            return call;
-        }
         // Folding removes the pair of casts.
-        return new AggregateCall(
-                call.function(), List.of(Expressions.cast(argument, narrowType)), false, call.filter(), call.type());
+        return types.size() > 1 ? call : call.withArgument(Expressions.cast(argument, types.getFirst()));
+    }
+
+    /** Lets a sum read a narrow decimal rather than its cast to the unconstrained type, which is boxed. */
+    static AggregateCall narrowBoundArgument(AggregateCall call) {
+        return sumsBoxedValues(call)
+                        && call.arguments().getFirst()
+                                instanceof Expression.Cast(Expression operand, DataType _, Expression.CastContext _)
+                        && operand.type().kind() == TypeKind.NUMERIC
+                        && operand.type().scale() >= 0
+                ? call.withArgument(operand)
+                : call;
+    }
+
+    private static boolean sumsBoxedValues(AggregateCall call) {
+        AggregateFunction function = AggregateFunction.forCall(call);
+        return (function == AggregateFunction.SUM || function == AggregateFunction.AVG)
+                && call.arguments().getFirst().type().equals(DataType.NUMERIC);
     }
 
     /** Returns the result of {@link #aggregateDistinctValues} if a view can compute it without sending the values. */
@@ -286,19 +363,12 @@ final class AggregateExecutor {
                 || branch.steps().stream().anyMatch(DeferredJoin::isLargeJoin)) {
             return Optional.empty();
         }
-        List<AggregateCall> unfiltered = Transforms.mapList(calls, call -> {
-            List<Expression> arguments = new ArrayList<>(call.arguments());
-            arguments.set(0, argument);
-            return new AggregateCall(call.function(), arguments, call.distinct(), null, call.type());
-        });
-        FragmentOutput.PartialAggregate output = createPartialAggregate(branch, keys, unfiltered, null);
-        List<DataType> types = getResultTypes(keys, calls);
+        FragmentOutput.PartialAggregate output =
+                createPartialAggregate(branch, keys, replaceArguments(calls, argument), null);
         return ValueSummary.isSupported(output)
                 ? runner.readView(branch, output)
-                        .map(results -> orderGroups(
-                                Source.Local.of(runner.retainRows(Batch.concatenate(types, results))),
-                                ColumnMapping.createReferences(types, 0),
-                                keys.size()))
+                        .map(results ->
+                                orderResults(Batch.concatenate(getResultTypes(keys, calls), results), keys, calls))
                 : Optional.empty();
     }
 
@@ -362,10 +432,7 @@ final class AggregateExecutor {
         if (!call.distinct() && !isOrderedSet(call)) {
             return List.of();
         }
-        Expression argument = call.arguments().getFirst();
-        Expression filter = call.filter();
-        Expression nullValue = new Expression.Constant(Value.ofNull(argument.type()));
-        return List.of(filter == null ? argument : new Expression.Case(List.of(filter), List.of(argument), nullValue));
+        return List.of(DerivedPlan.guardValue(call.getFilter(), call.arguments().getFirst()));
     }
 
     private static boolean isOrderedSet(AggregateCall call) {

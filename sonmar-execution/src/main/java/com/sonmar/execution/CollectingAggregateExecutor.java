@@ -28,16 +28,24 @@ final class CollectingAggregateExecutor {
     private final PlanNode input;
     private final int keyCount;
 
-    CollectingAggregateExecutor(SubplanRunner plans, PipelineRunner runner, PlanNode.Aggregate node) {
+    /** {@code rows} are those of the input of {@code node}. */
+    CollectingAggregateExecutor(
+            SubplanRunner plans, PipelineRunner runner, PlanNode.Aggregate node, PipelineRelation rows) {
         this.runner = runner;
         this.plans = plans;
         this.node = node;
-        input = new PlanNode.Evaluated(plans.executeNode(node.input()));
+        input = new PlanNode.Evaluated(rows);
         keyCount = node.groupKeys().size();
     }
 
     static boolean isCollecting(AggregateCall call) {
         return CollectingAggregate.find(call.function()) != null;
+    }
+
+    static boolean dependsOnRowOrder(AggregateCall call) {
+        return !call.distinct()
+                && CollectingAggregate.find(call.function()) instanceof CollectingAggregate aggregate
+                && aggregate.dependsOnRowOrder();
     }
 
     PipelineRelation execute(AggregateExecutor aggregates) {
@@ -62,7 +70,7 @@ final class CollectingAggregateExecutor {
     private PipelineRelation runPass(CollectingAggregate aggregate, AggregateCall call) {
         PlanNode selected = call.filter() == null ? input : new PlanNode.Filter(input, call.filter());
         List<Expression> expressions = Lists.concatenate(node.groupKeys(), call.arguments());
-        PlanNode unsorted = call.distinct() || !aggregate.dependsOnRowOrder()
+        PlanNode unsorted = !dependsOnRowOrder(call)
                 ? new PlanNode.Aggregate(
                         selected,
                         expressions,

@@ -17,7 +17,6 @@ import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.JoinType;
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.Expression;
@@ -36,7 +35,7 @@ import java.util.Optional;
  */
 final class DeferredJoin {
     /** A smaller build side is cheap to send, is unlikely to change between refreshes, and often prunes the scan. */
-    private static final int MIN_BUILD_ROW_COUNT = 3000;
+    static final int MIN_BUILD_ROW_COUNT = 3000;
 
     /** A join to so few rows adds few groups, so it is deferred if an aggregate reads them, as it does exchange rates. */
     private static final int MAX_SMALL_BUILD_ROW_COUNT = 256;
@@ -76,10 +75,9 @@ final class DeferredJoin {
     }
 
     static boolean isCandidate(PipelineRelation input) {
-        Pipeline branch = input.branches().getFirst();
-        return input.branches().size() == 1
-                && branch.source() instanceof Source.Table
-                && branch.steps().stream().anyMatch(step -> isLargeJoin(step) || isSmallJoin(step));
+        return input.isTableScan()
+                && input.branches().getFirst().steps().stream()
+                        .anyMatch(step -> isLargeJoin(step) || isSmallJoin(step));
     }
 
     /** Returns the groups of {@code output} over a candidate's {@code branch}, or nothing unless a view has their states. */
@@ -152,7 +150,7 @@ final class DeferredJoin {
     }
 
     private boolean isSeparable(AggregateCall call) {
-        return !readsDeferredColumn(getFilter(call))
+        return !readsDeferredColumn(call.getFilter())
                 && (isMerged(call)
                         || (AggregateFunction.forCall(call) == AggregateFunction.SUM
                                 && linearSum.canFactor(call.arguments().getFirst())));
@@ -166,7 +164,9 @@ final class DeferredJoin {
             if (isMerged(call)) {
                 mergedCalls.add(call);
             } else {
-                listTerms(call).forEach(term -> Lists.addIfAbsent(termSums, createTermSum(call, term)));
+                linearSum
+                        .listTerms(call)
+                        .forEach(term -> Lists.addIfAbsent(termSums, linearSum.createTermSum(call, term)));
             }
         }
         return new FragmentOutput.PartialAggregate(viewKeys, Lists.concatenate(termSums, mergedCalls), null);
@@ -267,42 +267,12 @@ final class DeferredJoin {
         return linearSum.factorSum(
                 call.arguments().getFirst(),
                 term -> new Expression.ColumnReference(
-                        branch.getColumnCount() + termSums.indexOf(createTermSum(call, term)), DataType.NUMERIC));
-    }
-
-    private List<Expression> listTerms(AggregateCall call) {
-        List<Expression> terms = new ArrayList<>();
-        linearSum.factorSum(call.arguments().getFirst(), term -> {
-            terms.add(term);
-            return Expressions.cast(term, DataType.NUMERIC);
-        });
-        return terms;
-    }
-
-    /** Returns the sum of {@code term} over the rows that contribute to {@code call}. */
-    private AggregateCall createTermSum(AggregateCall call, Expression term) {
-        List<Expression> conditions = new ArrayList<>(List.of(getFilter(call)));
-        for (Expression other : Plans.rewriteAll(listTerms(call), DeferredJoin::removeBoxing)) {
-            conditions.add(Expressions.not(new Expression.IsNull(other)));
-        }
-        return new AggregateCall(
-                call.function(), List.of(removeBoxing(term)), false, Expressions.and(conditions), DataType.NUMERIC);
-    }
-
-    private static Expression removeBoxing(Expression term) {
-        return term instanceof Expression.Cast cast
-                        && cast.type().equals(DataType.NUMERIC)
-                        && cast.operand().type().getRepresentation() == Representation.LONG
-                ? cast.operand()
-                : term;
+                        branch.getColumnCount() + termSums.indexOf(linearSum.createTermSum(call, term)),
+                        DataType.NUMERIC));
     }
 
     private static Expression remapColumns(Expression expression, Map<Integer, Integer> columns) {
         return Expressions.remapColumns(expression, column -> Objects.requireNonNull(columns.get(column)));
-    }
-
-    private static Expression getFilter(AggregateCall call) {
-        return Objects.requireNonNullElse(call.filter(), Expressions.TRUE);
     }
 
     private boolean isMerged(AggregateCall call) {

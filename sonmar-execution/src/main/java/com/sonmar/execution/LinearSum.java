@@ -2,11 +2,15 @@ package com.sonmar.execution;
 
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -56,6 +60,33 @@ record LinearSum(BitSet constantColumns) {
         }
         return FunctionResolver.createCall(
                 call.function(), Transforms.mapList(operands, operand -> factorSum(operand, termSums)));
+    }
+
+    List<Expression> listTerms(AggregateCall call) {
+        List<Expression> terms = new ArrayList<>();
+        factorSum(call.arguments().getFirst(), term -> {
+            terms.add(term);
+            return Expressions.cast(term, DataType.NUMERIC);
+        });
+        return terms;
+    }
+
+    /** Returns the sum of {@code term} over the rows that contribute to {@code call}. */
+    AggregateCall createTermSum(AggregateCall call, Expression term) {
+        List<Expression> conditions = new ArrayList<>(List.of(call.getFilter()));
+        for (Expression other : Plans.rewriteAll(listTerms(call), LinearSum::removeBoxing)) {
+            conditions.add(Expressions.not(new Expression.IsNull(other)));
+        }
+        return new AggregateCall(
+                call.function(), List.of(removeBoxing(term)), false, Expressions.and(conditions), DataType.NUMERIC);
+    }
+
+    private static Expression removeBoxing(Expression term) {
+        return term instanceof Expression.Cast cast
+                        && cast.type().equals(DataType.NUMERIC)
+                        && cast.operand().type().getRepresentation() == Representation.LONG
+                ? cast.operand()
+                : term;
     }
 
     private static Expression multiplySum(Expression coefficient, Expression sum) {

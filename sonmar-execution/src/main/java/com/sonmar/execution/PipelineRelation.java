@@ -69,6 +69,11 @@ record PipelineRelation(List<Pipeline> branches) implements PlanNode.Evaluated.R
         return Transforms.mapList(branches.getFirst().order(), OrderKey::withNullValue);
     }
 
+    /** Returns whether the rows are one pipeline over a table, which a view can aggregate. */
+    boolean isTableScan() {
+        return branches.size() == 1 && branches.getFirst().source() instanceof Source.Table;
+    }
+
     boolean isLocal() {
         return !Iterables.any(branches, Pipeline::runsOnWorkers);
     }

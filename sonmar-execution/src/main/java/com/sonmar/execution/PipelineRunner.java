@@ -10,6 +10,7 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
 import com.sonmar.execution.exchange.Partitioning;
@@ -24,14 +25,17 @@ import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
+import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,6 +61,10 @@ final class PipelineRunner {
     private final MemoryBudget budget;
     private final BuildQuota buildQuota;
     private final JoinSideCache.Scope joinSides;
+
+    /** By table ID. One query's estimates do not change while it is planned. */
+    private final Map<Long, Long> tableRowCounts = new ConcurrentHashMap<>();
+
     private final Object sortLock = new Object();
 
     PipelineRunner(FragmentRunner fragmentRunner, EvaluationContext context, MemoryBudget budget) {
@@ -192,6 +200,17 @@ final class PipelineRunner {
             }
             throw e;
         }
+    }
+
+    /** Returns the version of {@link FragmentRunner#refreshMirror}, for a branch that scans a table. */
+    Optional<ViewMirror.Version> refreshMirror(Pipeline branch, FragmentOutput.PartialAggregate output) {
+        return createTask(branch, output)
+                .flatMap(task -> fragmentRunner.refreshMirror((Fragment) task))
+                .map(FragmentRunner.MirrorRefresh::version);
+    }
+
+    long estimateTableRowCount(TableDefinition table) {
+        return tableRowCounts.computeIfAbsent(table.id(), _ -> fragmentRunner.estimateRowCount(table, ScanBounds.ALL));
     }
 
     /** Returns the first {@code limit} rows of {@code relation}, in its order. They have to fit in memory. */

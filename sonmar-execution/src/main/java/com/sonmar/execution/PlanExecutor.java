@@ -35,6 +35,7 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,9 +120,16 @@ public final class PlanExecutor {
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
-                new CollectingAggregateExecutor(subplans, runner, aggregate).execute(aggregateExecutor);
+                new CollectingAggregateExecutor(
+                                subplans,
+                                runner,
+                                aggregate,
+                                findDerivedExecutor()
+                                        .flatMap(derived -> derived.readListedRows(aggregate))
+                                        .orElseGet(() -> executeNode(aggregate.input())))
+                        .execute(aggregateExecutor);
             case PlanNode.Aggregate aggregate ->
-                sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
+                sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate, null));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
             case PlanNode.Numbering numbering ->
                 // The input is one local source, whose only order key is the row's index.
@@ -187,7 +195,15 @@ public final class PlanExecutor {
 
     private PipelineRelation executeFilterInput(PlanNode.Filter filter, RowOrder order) {
         WindowLimit limit = WindowLimit.matchFilter(filter);
-        return limit == null ? executeNode(filter.input(), order) : executeWindow(limit.window(), limit);
+        if (limit == null) {
+            return executeNode(filter.input(), order);
+        }
+        return executeWindow(
+                TopRowsView.match(limit) instanceof TopRowsView view
+                        ? view.replaceInput(
+                                limit.window(), executeNode(view.sort().input()), runner)
+                        : limit.window(),
+                limit);
     }
 
     private PipelineRelation executeWindow(PlanNode.Window window, @Nullable WindowLimit limit) {
@@ -222,11 +238,26 @@ public final class PlanExecutor {
                 Lists.concatenate(sorted.outputs(), columns.subList(rows.types().size(), columns.size()))));
     }
 
-    private PipelineRelation executeAggregate(PlanNode.Aggregate node) {
-        return aggregateExecutor.executeAggregate(
-                checkInlinedSize(node, executeNode(node.input(), RowOrder.IRRELEVANT)),
-                node.groupKeys(),
-                node.aggregates());
+    private Optional<DerivedExecutor> findDerivedExecutor() {
+        return fragmentRunner
+                .findMirrors()
+                .map(mirrors -> new DerivedExecutor(mirrors, subplans, aggregateExecutor, runner));
+    }
+
+    /** May omit the groups beyond {@code limit}. */
+    private PipelineRelation executeAggregate(PlanNode.Aggregate node, FragmentOutput.@Nullable GroupLimit limit) {
+        Optional<DerivedExecutor> derived = findDerivedExecutor();
+        return derived.flatMap(executor -> executor.executeAggregate(node, limit))
+                .orElseGet(() -> {
+                    PipelineRelation input = checkInlinedSize(node, executeNode(node.input(), RowOrder.IRRELEVANT));
+                    return derived.flatMap(executor -> executor.executeWithMovingTimes(
+                                    input,
+                                    new FragmentOutput.PartialAggregate(node.groupKeys(), node.aggregates(), limit)))
+                            .orElseGet(() -> limit == null
+                                    ? aggregateExecutor.executeAggregate(input, node.groupKeys(), node.aggregates())
+                                    : aggregateExecutor.executeLimitedAggregate(
+                                            input, node.groupKeys(), node.aggregates(), limit));
+                });
     }
 
     /** Returns the rows of {@code relation} from index {@code offset} to {@code endRow}, ordered by their row numbers. They may spill. */
@@ -278,10 +309,8 @@ public final class PlanExecutor {
             FragmentOutput.GroupFilter groupFilter = having.equals(Expressions.TRUE)
                     ? null
                     : new FragmentOutput.GroupFilter(ColumnMapping.shiftColumns(having, -keys.size()), context);
-            PipelineRelation groups = aggregateExecutor.executeLimitedAggregate(
-                    executeNode(input),
-                    keys,
-                    calls,
+            PipelineRelation groups = executeAggregate(
+                    new PlanNode.Aggregate(input, keys, calls),
                     new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count, groupFilter));
             return executeNode(new PlanNode.Filter(new PlanNode.Evaluated(groups), having));
         }
@@ -384,7 +413,7 @@ public final class PlanExecutor {
 
         @Override
         public PlanNode preparePlan(PlanNode plan) {
-            return PredicatePushdown.pushPredicates(foldConstants(plan));
+            return ValueOrder.breakTies(PredicatePushdown.pushPredicates(foldConstants(plan)));
         }
 
         @Override

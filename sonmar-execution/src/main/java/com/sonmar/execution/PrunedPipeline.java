@@ -66,11 +66,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
                         topN.minTime());
             case FragmentOutput.SlicedAggregates _, FragmentOutput.MergedStates _ ->
                 throw new IllegalArgumentException("a plan has no output " + output);
-            case FragmentOutput.PartialAggregate aggregate ->
-                new FragmentOutput.PartialAggregate(
-                        Plans.rewriteAll(aggregate.groupKeys(), rewriter),
-                        Plans.rewriteCalls(aggregate.aggregates(), rewriter),
-                        aggregate.limit());
+            case FragmentOutput.PartialAggregate aggregate -> aggregate.rewriteExpressions(rewriter);
         };
     }
 }

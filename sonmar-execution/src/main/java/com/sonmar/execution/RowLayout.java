@@ -82,7 +82,7 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
         return isShared ? column : -1;
     }
 
-    private static boolean isNewestFirst(Pipeline branch, SortKey key, Expression value) {
+    static boolean isNewestFirst(Pipeline branch, SortKey key, Expression value) {
         return branch.source() instanceof Source.Table(TableDefinition table, List<Integer> columns)
                 && value instanceof Expression.ColumnReference(int index, var _)
                 && index < columns.size()

@@ -258,6 +258,7 @@ class FragmentCacheTest {
                         split.template(),
                         split.times(),
                         nowMicros,
+                        null,
                         CacheRequest.Effort.LOAD_ROWS);
                 CacheResult result = worker.handleRequest(request.withoutTemplate());
                 if (templates.add(split.template())) {

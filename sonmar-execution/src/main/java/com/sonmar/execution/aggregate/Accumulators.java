@@ -28,6 +28,10 @@ final class Accumulators {
                 yield new GroupStateAccumulator(() -> new CountedQuantileSketch(fraction), nullResult)
                         .setInputConversion(QuantileSketch::convertValues);
             }
+            case TOP_ROWS -> {
+                TopRows topRows = TopRows.fromCall(call);
+                yield new GroupStateAccumulator(() -> new CountedTopRows(topRows), nullResult);
+            }
             case BOOL_AND -> createExtremum(call.type(), AggregateFunction.MIN);
             case BOOL_OR -> createExtremum(call.type(), AggregateFunction.MAX);
             case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->

@@ -20,13 +20,14 @@ public enum AggregateFunction {
     APPROX_PERCENTILE,
     PERCENTILE_CONT,
     PERCENTILE_DISC,
-    /** This and the following are the forms that a {@link RetractableAggregation} substitutes. SQL has no name for them. */
+    /** This and the following exist only in a {@link RetractableAggregation}. SQL has no name for them. */
     COUNTED_MIN,
     COUNTED_MAX,
     COUNTED_SUM,
     COUNTED_VARIANCE,
     COUNTED_DISTINCT,
-    COUNTED_PERCENTILE;
+    COUNTED_PERCENTILE,
+    TOP_ROWS;
 
     private final String id = name().toLowerCase(Locale.ROOT);
 

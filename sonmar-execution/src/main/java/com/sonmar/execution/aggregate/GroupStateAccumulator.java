@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -79,6 +80,13 @@ final class GroupStateAccumulator implements Accumulator {
             flushPendingValues();
         }
         pending.addValues(groups, values);
+    }
+
+    void updateState(int group, Consumer<GroupState> update) {
+        GroupState state = getOrCreateState(group);
+        long previousBytes = state.getSizeInBytes();
+        update.accept(state);
+        stateBytes += state.getSizeInBytes() - previousBytes;
     }
 
     private void flushPendingValues() {

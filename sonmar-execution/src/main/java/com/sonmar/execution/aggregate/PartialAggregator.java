@@ -5,6 +5,7 @@ import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
@@ -17,7 +18,9 @@ import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +47,17 @@ public final class PartialAggregator {
     private final List<AggregateCall> aggregates;
     private final GroupKeys keys;
     private final List<Input> inputs = new ArrayList<>();
+
+    /** By the index of the aggregate. */
+    private final Map<Integer, RowInput> rowInputs = new HashMap<>();
+
+    /** The input of {@link TopRows}, which takes several values of each row. */
+    private record RowInput(TopRows function, List<Evaluator> columns) {
+        void addTo(Accumulator accumulator, RowGroups groups, Batch rows) {
+            List<Vector> values = Transforms.mapList(columns, column -> column.evaluate(rows));
+            function.addRows((GroupStateAccumulator) accumulator, groups, new Batch(values, rows.rowCount()));
+        }
+    }
 
     /** {@code argument} is null for {@code count(*)}. */
     private record Input(
@@ -107,6 +121,15 @@ public final class PartialAggregator {
         keyTypes = ColumnMapping.getTypes(groupKeys);
         keys = new GroupKeys(groupKeys, context);
         for (AggregateCall call : aggregates) {
+            if (AggregateFunction.forCall(call) == AggregateFunction.TOP_ROWS) {
+                TopRows function = TopRows.fromCall(call);
+                rowInputs.put(
+                        inputs.size(),
+                        new RowInput(
+                                function,
+                                Transforms.mapList(
+                                        function.columns(), column -> ExpressionCompiler.compile(column, context))));
+            }
             Expression filter = call.filter();
             inputs.add(new Input(
                     call.arguments().isEmpty()
@@ -202,7 +225,9 @@ public final class PartialAggregator {
                 Input input = inputs.get(i);
                 InputValues known = longValues[i];
                 Accumulator accumulator = accumulators.apply(i);
-                if ((input.argument() != null) == hasArgument) {
+                if (hasArgument && rowInputs.get(i) instanceof RowInput rowInput) {
+                    SharedArrays.runScoped(() -> rowInput.addTo(accumulator, groups, rows));
+                } else if ((input.argument() != null) == hasArgument) {
                     SharedArrays.runScoped(
                             () -> (known != null ? known : new InputValues(input, rows)).addTo(accumulator, groups));
                 }

@@ -1,5 +1,9 @@
 package com.sonmar.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
@@ -9,6 +13,7 @@ import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +62,50 @@ public final class RetractableAggregation {
         return createGroupTable().getStateTypes();
     }
 
+    /** Returns the first state column of the output's aggregate at {@code index}. */
+    public int getStateColumn(int index) {
+        return output.groupKeys().size()
+                + output.aggregates().subList(0, index).stream()
+                        .mapToInt(call -> StateRollup.getStateTypes(call).size())
+                        .sum();
+    }
+
+    /** Returns the state column that has each group's number of rows. */
+    public int getRowCountColumn() {
+        return getStateColumn(getRowCountIndex());
+    }
+
+    /** Returns the keys and the original aggregates' results of {@code states}, whose groups are distinct and known. */
+    public Batch computeResults(Batch states) {
+        List<Vector> columns =
+                new ArrayList<>(states.columns().subList(0, output.groupKeys().size()));
+        int originalCount = original.aggregates().size();
+        for (int index = 0; index < originalCount; index++) {
+            columns.add(computeResults(states, index));
+        }
+        for (int index = 0; index < ambiguousKeys.size(); index++) {
+            columns.set(ambiguousKeys.get(index), computeResults(states, originalCount + index));
+        }
+        return new Batch(columns, states.rowCount());
+    }
+
+    /** Like {@link #computeResults(Batch)}, for only the output's aggregate at {@code index}. */
+    public Vector computeResults(Batch states, int index) {
+        int[] groups = IntStream.range(0, states.rowCount()).toArray();
+        Accumulator accumulator = Accumulators.create(output.aggregates().get(index));
+        accumulator.setGroupCount(groups.length);
+        accumulator.mergeStates(groups, states, getStateColumn(index));
+        return index >= original.aggregates().size()
+                        || output.aggregates()
+                                .get(index)
+                                .equals(original.aggregates().get(index))
+                ? accumulator.getResults()
+                : StateRollup.computeResults(
+                        original.aggregates().get(index),
+                        new Batch(requireNonNull(accumulator.computeOriginalStates(groups)), groups.length),
+                        0);
+    }
+
     public RetractableTable createTable() {
         return new RetractableTable(this);
     }
@@ -70,7 +119,7 @@ public final class RetractableAggregation {
         return new GroupTable(ColumnMapping.getTypes(output.groupKeys()), output.aggregates());
     }
 
-    List<AggregateCall> getOriginalAggregates() {
+    public List<AggregateCall> getOriginalAggregates() {
         return original.aggregates();
     }
 
@@ -99,7 +148,8 @@ public final class RetractableAggregation {
                 countsScales ? AggregateFunction.COUNTED_VARIANCE : function;
             default -> function;
         };
-        return new AggregateCall(retractable.getId(), call.arguments(), false, call.filter(), call.type());
+        return new AggregateCall(
+                retractable.getId(), call.arguments(), false, call.filter(), call.type(), call.order());
     }
 
     /** Returns whether equal values of {@code key} can differ. */

@@ -6,6 +6,7 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class RetractableTable {
     private final @Nullable ValueSummary summary;
     private GroupTable table;
     private int emptyGroupCount;
+
+    /** Null until changes are first read. */
+    private @Nullable ChangeTracker changeTracker;
 
     RetractableTable(RetractableAggregation aggregation) {
         this.aggregation = aggregation;
@@ -56,7 +60,7 @@ public final class RetractableTable {
     public boolean subtractStates(List<Batch> removed) {
         for (Batch states : removed) {
             table.subtractStates(states);
-            updateSummary(states, true);
+            recordChanges(states, true);
             int[] groups = table.getAssignedGroups();
             long[] rowCounts = getRowCounts();
             for (int row = 0; row < states.rowCount(); row++) {
@@ -71,7 +75,7 @@ public final class RetractableTable {
 
     public void addStates(Batch states) {
         table.mergeStates(states);
-        updateSummary(states, false);
+        recordChanges(states, false);
     }
 
     /** Returns the retractable states of the nonempty groups, or of the global group. Adding them to a new table copies this one. */
@@ -101,10 +105,31 @@ public final class RetractableTable {
     public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit, LongConsumer reserver) {
         return summary == null
                 ? selectOriginalStates(limit, reserver)
-                : summary.computeResults(() -> selectOriginalStates(null, reserver));
+                : summary.computeResults(() -> selectOriginalStates(null, reserver), this::findNonemptyGroups);
     }
 
-    private void updateSummary(Batch states, boolean isRemoval) {
+    /**
+     * Returns the groups that have changed since the one of {@code cursors} that is this table's, or else all groups. The result is
+     * empty if a state is unknown, and {@code reserver} is called, as for {@link #computeOriginalStates}.
+     */
+    public Optional<GroupChanges> readChanges(List<ChangeCursor> cursors, LongConsumer reserver) {
+        ChangeTracker tracker = changeTracker == null ? new ChangeTracker() : changeTracker;
+        changeTracker = tracker;
+        ChangeCursor start = tracker.findStart(cursors);
+        int[] groups = start == null ? findNonemptyGroups() : tracker.findChangedGroups(start);
+        reserver.accept(
+                groups.length == 0
+                        ? 0
+                        : estimateBatchBytes(
+                                groups, sample -> table.selectStates(sample).getSizeInBytes()));
+        return copyOriginalStates(groups)
+                .map(_ -> tracker.createChanges(start, table.selectStates(groups), table.getStateTypes()));
+    }
+
+    private void recordChanges(Batch states, boolean isRemoval) {
+        if (changeTracker != null) {
+            changeTracker.recordChanges(table.getAssignedGroups(), states.rowCount(), table.getGroupCount());
+        }
         if (summary != null) {
             summary.recordChanges(states, table.getAssignedGroups(), getRowCounts(), isRemoval);
         }
@@ -142,7 +167,9 @@ public final class RetractableTable {
     }
 
     public long getSizeInBytes() {
-        return table.getSizeInBytes() + (summary == null ? 0 : summary.getSizeInBytes());
+        return table.getSizeInBytes()
+                + (changeTracker == null ? 0 : changeTracker.getSizeInBytes())
+                + (summary == null ? 0 : summary.getSizeInBytes());
     }
 
     /**
@@ -159,10 +186,18 @@ public final class RetractableTable {
         emptyGroupCount = table.getGroupCount() - groups.length;
         if (emptyGroupCount > maxEmptyCount / 2) {
             reserver.accept(estimateTableBytes(groups));
-            StateSlices states = new StateSlices(table, groups, StateSlices.MAX_BATCH_BYTES);
+            GroupTable previous = table;
             table = aggregation.createGroupTable();
             table.setExpectedGroupCount(groups.length);
-            states.forEach(table::mergeStates);
+            // A table need not number new groups in the order of their rows.
+            IntBuffer newGroups = IntBuffer.allocate(groups.length);
+            new StateSlices(previous, groups, StateSlices.MAX_BATCH_BYTES).forEach(states -> {
+                table.mergeStates(states);
+                newGroups.put(table.getAssignedGroups(), 0, states.rowCount());
+            });
+            if (changeTracker != null) {
+                changeTracker.recordDrop(previous, groups, newGroups.array());
+            }
             emptyGroupCount = 0;
             if (summary != null) {
                 summary.renumberPairs(groups.length);

@@ -23,13 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces a view's (group, value) pairs to each group's exact distinct count or percentiles, so that the pairs stay with the
- * view. A distinct count follows the pairs that appear and disappear; percentiles sort all pairs.
+ * view. A distinct count follows the pairs that appear and disappear; percentiles start from the previous order of the
+ * pairs, so only the new ones are sorted.
  */
 public final class ValueSummary {
     private final List<AggregateCall> calls;
     private final int keyCount;
     private final @Nullable RetractableTable distinctCounts;
     private final BitSet countedPairs = new BitSet();
+
+    /** The pairs that had rows when percentiles were last computed, in their order. */
+    private int[] sortedPairs = {};
 
     ValueSummary(FragmentOutput.PartialAggregate output) {
         calls = output.aggregates();
@@ -98,22 +102,53 @@ public final class ValueSummary {
     void renumberPairs(int pairCount) {
         countedPairs.clear();
         countedPairs.set(0, pairCount);
+        sortedPairs = new int[0];
     }
 
-    /** Returns the keys and the results of each group, or nothing if {@code pairs} are required and unknown. */
-    Optional<Batch> computeResults(Supplier<Optional<Batch>> pairs) {
+    /** Returns the keys and the results of each group, or nothing if {@code pairs} are required and unknown. {@code pairIndexes} are those of its rows. */
+    Optional<Batch> computeResults(Supplier<Optional<Batch>> pairs, Supplier<int[]> pairIndexes) {
         return distinctCounts == null
-                ? pairs.get().map(this::computePercentiles)
+                ? pairs.get().map(rows -> computePercentiles(sortPairs(rows, pairIndexes.get())))
                 : distinctCounts.computeOriginalStates(null);
     }
 
     long getSizeInBytes() {
-        return countedPairs.size() / Byte.SIZE + (distinctCounts == null ? 0 : distinctCounts.getSizeInBytes());
+        return countedPairs.size() / Byte.SIZE
+                + (long) Integer.BYTES * sortedPairs.length
+                + (distinctCounts == null ? 0 : distinctCounts.getSizeInBytes());
     }
 
-    private Batch computePercentiles(Batch pairs) {
-        Batch sorted =
-                pairs.select(RowSorter.sortRows(pairs, RowSorter.createAscendingKeys(keyCount + 1)), pairs.rowCount());
+    /** The merge sort takes one comparison for each row that is already in order. */
+    private Batch sortPairs(Batch pairs, int[] pairIndexes) {
+        int[] previous = restoreOrder(pairIndexes);
+        Batch presorted = pairs.select(previous, previous.length);
+        int[] order = RowSorter.sortRows(presorted, RowSorter.createAscendingKeys(keyCount + 1));
+        sortedPairs = new int[order.length];
+        Arrays.setAll(sortedPairs, row -> pairIndexes[previous[order[row]]]);
+        return presorted.select(order, order.length);
+    }
+
+    /** Returns the indexes into {@code pairs}, which ascend: first those of {@link #sortedPairs} in their order, and then the others. */
+    private int[] restoreOrder(int[] pairs) {
+        // An index plus 1, or 0 once the pair is in the order.
+        int[] indexes = new int[pairs.length == 0 ? 0 : pairs[pairs.length - 1] + 1];
+        for (int index = 0; index < pairs.length; index++) {
+            indexes[pairs[index]] = index + 1;
+        }
+        int[] order = new int[pairs.length];
+        int count = 0;
+        for (int[] candidates : List.of(sortedPairs, pairs)) {
+            for (int pair : candidates) {
+                if (pair < indexes.length && indexes[pair] != 0) {
+                    order[count++] = indexes[pair] - 1;
+                    indexes[pair] = 0;
+                }
+            }
+        }
+        return order;
+    }
+
+    private Batch computePercentiles(Batch sorted) {
         RowComparator keys = RowComparator.create(sorted, sorted, RowSorter.createAscendingKeys(keyCount));
         int[] starts = keyCount == 0
                 ? new int[1]

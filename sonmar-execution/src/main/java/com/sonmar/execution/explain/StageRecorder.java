@@ -16,6 +16,7 @@ import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.fragment.WorkerTask;
+import com.sonmar.execution.mirror.ViewMirrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,6 +67,19 @@ public final class StageRecorder implements FragmentRunner {
     public Optional<TracedOutput> readView(Fragment fragment) {
         RecordedStream stage = new RecordedStream(fragment);
         return runner.readView(fragment).map(output -> new TracedOutput(stage.recordOutput(output)));
+    }
+
+    @Override
+    public Optional<ViewMirrors> findMirrors() {
+        return runner.findMirrors();
+    }
+
+    @Override
+    public Optional<MirrorRefresh> refreshMirror(Fragment fragment) {
+        RecordedStream stage = new RecordedStream(fragment);
+        Optional<MirrorRefresh> refresh = runner.refreshMirror(fragment);
+        refresh.ifPresent(result -> stage.recordOutput(result.changes()).forEach(_ -> {}));
+        return refresh;
     }
 
     @Override

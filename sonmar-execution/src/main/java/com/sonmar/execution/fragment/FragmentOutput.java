@@ -2,10 +2,13 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a fragment computes from the output of its last stage. The results of any division of the input can be merged. */
@@ -30,7 +33,22 @@ public sealed interface FragmentOutput {
     record PartialAggregate(
             List<Expression> groupKeys,
             List<AggregateCall> aggregates,
-            @Nullable GroupLimit limit) implements FragmentOutput {}
+            @Nullable GroupLimit limit) implements FragmentOutput {
+        public PartialAggregate rewriteExpressions(UnaryOperator<Expression> rewriter) {
+            return new PartialAggregate(
+                    Plans.rewriteAll(groupKeys, rewriter), Plans.rewriteCalls(aggregates, rewriter), limit);
+        }
+
+        /** Returns the keys, and the arguments and the filter of each aggregate. */
+        public List<Expression> listExpressions() {
+            List<Expression> expressions = new ArrayList<>(groupKeys);
+            for (AggregateCall call : aggregates) {
+                expressions.addAll(call.arguments());
+                expressions.add(call.getFilter());
+            }
+            return expressions;
+        }
+    }
 
     /** The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}. They are in their {@link StoredStates stored form}. */
     record MergedStates(List<Expression> states, PartialAggregate aggregation) implements FragmentOutput {}

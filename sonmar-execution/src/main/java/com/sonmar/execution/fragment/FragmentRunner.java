@@ -5,6 +5,8 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.mirror.ViewMirror;
+import com.sonmar.execution.mirror.ViewMirrors;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,6 +50,19 @@ public interface FragmentRunner {
     default Optional<TracedOutput> readView(Fragment fragment) {
         return Optional.empty();
     }
+
+    /** Returns the mirrors that {@link #refreshMirror} keeps, unless the query uses no views. */
+    default Optional<ViewMirrors> findMirrors() {
+        return Optional.empty();
+    }
+
+    /** Brings the gateway's mirror of an aggregating fragment's view to the cut, if a view has the fragment's output. */
+    default Optional<MirrorRefresh> refreshMirror(Fragment fragment) {
+        return Optional.empty();
+    }
+
+    /** {@code changes} are the groups that were transferred. */
+    record MirrorRefresh(ViewMirror.Version version, TracedOutput changes) {}
 
     record TracedOutput(BatchStream batches, CacheUse cacheUse, ReadCounts readCounts) {
         public TracedOutput(BatchStream batches) {

@@ -2,7 +2,10 @@ package com.sonmar.execution.plan;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +24,22 @@ public record AggregateCall(
     public AggregateCall(
             String function, List<Expression> arguments, boolean distinct, @Nullable Expression filter, DataType type) {
         this(function, arguments, distinct, filter, type, List.of());
+    }
+
+    /** Returns the filter, which is true if the call has none. */
+    public Expression getFilter() {
+        return Objects.requireNonNullElse(filter, Expressions.TRUE);
+    }
+
+    public AggregateCall withFilter(Expression newFilter) {
+        return new AggregateCall(
+                function, arguments, distinct, newFilter.equals(Expressions.TRUE) ? null : newFilter, type, order);
+    }
+
+    /** Replaces the first argument. */
+    public AggregateCall withArgument(Expression argument) {
+        List<Expression> newArguments = new ArrayList<>(arguments);
+        newArguments.set(0, argument);
+        return new AggregateCall(function, newArguments, distinct, filter, type, order);
     }
 }

@@ -105,6 +105,12 @@ public final class Plans {
         return rewriteNode(plan, rewriter, expression -> expression);
     }
 
+    /** Replaces the object {@code node} within {@code plan}. */
+    @SuppressWarnings("ReferenceEquality")
+    public static PlanNode replaceNode(PlanNode plan, PlanNode node, PlanNode replacement) {
+        return plan == node ? replacement : rewriteInputs(plan, input -> replaceNode(input, node, replacement));
+    }
+
     /** Rebuilds one node from its rewritten inputs and its rewritten expressions. */
     public static PlanNode rewriteNode(
             PlanNode plan, UnaryOperator<PlanNode> inputRewriter, UnaryOperator<Expression> rewriter) {

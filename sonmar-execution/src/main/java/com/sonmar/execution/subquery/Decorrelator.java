@@ -149,9 +149,12 @@ public final class Decorrelator {
         PlanNode input = decorrelate(limit.input());
         WindowCall rowNumber = WindowCall.of(new AggregateCall("row_number", List.of(), false, null, DataType.BIGINT));
         PlanNode numbered = new PlanNode.Window(input, List.of(width - 1), List.of(), List.of(rowNumber));
-        Expression position = FunctionResolver.createCall(
-                "-",
-                List.of(Plans.getColumns(numbered).getLast(), new Expression.Coalesce(List.of(limit.offset(), ZERO))));
+        Expression rank = Plans.getColumns(numbered).getLast();
+        // Without an offset, the filter is a rank limit.
+        Expression position = limit.offset() instanceof Expression.Constant(Value offset) && offset.object() == null
+                ? rank
+                : FunctionResolver.createCall(
+                        "-", List.of(rank, new Expression.Coalesce(List.of(limit.offset(), ZERO))));
         Expression count = new Expression.Coalesce(
                 List.of(limit.count(), new Expression.Constant(Value.ofBigint(Long.MAX_VALUE))));
         Expression isSelected = Expressions.and(

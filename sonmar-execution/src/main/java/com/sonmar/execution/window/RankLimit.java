@@ -1,5 +1,7 @@
 package com.sonmar.execution.window;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.plan.PlanNode;
@@ -9,13 +11,22 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Only the rows up to {@code maxRank} of each partition of a window are needed.
- *
- * @param hasTies whether peers share a rank, as for {@code rank}; otherwise the rank is the row number
- */
-public record RankLimit(long maxRank, boolean hasTies) {
-    public static final RankLimit NONE = new RankLimit(Long.MAX_VALUE, false);
+/** Only the rows up to {@code maxRank} of each partition of a window are needed. */
+public record RankLimit(long maxRank, Ranking ranking) {
+    public static final RankLimit NONE = new RankLimit(Long.MAX_VALUE, Ranking.ROW_NUMBER);
+
+    /** The window function that gives the rank. */
+    public enum Ranking {
+        ROW_NUMBER,
+        RANK,
+        DENSE_RANK;
+
+        public static final List<Ranking> ALL = List.of(values());
+
+        public static @Nullable Ranking find(String function) {
+            return Iterables.find(ALL, ranking -> Ascii.equalsIgnoreCase(ranking.name(), function), null);
+        }
+    }
 
     /** Drops the other rows of {@code sortedRows}, so that no whole partition has to fit in memory. */
     public BatchStream filterRows(PlanNode.Window window, BatchStream sortedRows) {
@@ -50,7 +61,9 @@ public record RankLimit(long maxRank, boolean hasTies) {
             int count = 0;
             for (int row = 0; row < selected.length; row++) {
                 rowNumber = continuesPartition.test(row) ? rowNumber + 1 : 1;
-                rank = limit.hasTies && isPeer.test(row) ? rank : rowNumber;
+                if (limit.ranking == Ranking.ROW_NUMBER || !isPeer.test(row)) {
+                    rank = limit.ranking == Ranking.DENSE_RANK && rowNumber > 1 ? rank + 1 : rowNumber;
+                }
                 if (rank <= limit.maxRank) {
                     selected[count++] = row;
                 }

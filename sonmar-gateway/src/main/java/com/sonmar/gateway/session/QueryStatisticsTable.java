@@ -31,6 +31,7 @@ public final class QueryStatisticsTable {
                 .addColumn("max_ms", DataType.DOUBLE, totals -> totals.maxNanos() / NANOS_PER_MILLI)
                 .addColumn("rows_read", DataType.BIGINT, QueryStatistics.Totals::readRowCount)
                 .addColumn("last_scan_reason", DataType.TEXT, QueryStatistics.Totals::lastScanReason)
-                .addColumn("new_view_calls", DataType.BIGINT, QueryStatistics.Totals::newViewCount);
+                .addColumn("new_view_calls", DataType.BIGINT, QueryStatistics.Totals::newViewCount)
+                .addColumn("groups_received", DataType.BIGINT, QueryStatistics.Totals::viewGroupCount);
     }
 }

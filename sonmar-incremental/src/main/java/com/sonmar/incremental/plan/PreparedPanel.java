@@ -117,7 +117,8 @@ public final class PreparedPanel {
         return new ViewPlan(
                 this,
                 new FlatFragment(bound, body.conjuncts(), body.joins(), body.groupKeys(), body.aggregates()),
-                new TimeConditions(times.intersect(conditions.times()), window, conditions.nested()));
+                new TimeConditions(times.intersect(conditions.times()), window, conditions.nested()),
+                null);
     }
 
     /** Returns a hash of the shape that is the same in every process. */

@@ -1,6 +1,10 @@
 package com.sonmar.incremental.plan;
 
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.aggregate.ChangeCursor;
+import com.sonmar.execution.aggregate.GroupChanges;
 import com.sonmar.execution.aggregate.RetractableAggregation;
+import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
@@ -11,19 +15,36 @@ import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregating fragment, divided into its time conditions and the rest.
  *
  * @param body the fragment without the conjuncts of its window
+ * @param cursors unless null, the output is the view's {@link GroupChanges} since one of them
  */
-public record ViewPlan(PreparedPanel panel, FlatFragment body, TimeConditions conditions) {
+public record ViewPlan(
+        PreparedPanel panel,
+        FlatFragment body,
+        TimeConditions conditions,
+        @Nullable List<ChangeCursor> cursors) {
     /** Returns nothing unless the fragment aggregates table columns with expressions that depend only on their input. */
     public static Optional<ViewPlan> create(Fragment fragment) {
         PanelTemplate.Split split = PanelTemplate.splitFragment(fragment);
         return PreparedPanel.create(split.template())
                 .map(panel -> panel.bindWindow(split.times(), fragment.context().nowMicros()));
+    }
+
+    public ViewPlan withCursors(@Nullable List<ChangeCursor> newCursors) {
+        return new ViewPlan(panel, body, conditions, newCursors);
+    }
+
+    /** Returns nothing if a state of {@code table} is unknown. {@code reserver} receives the output's estimated size, and may throw. */
+    public Optional<List<Batch>> readOutput(RetractableTable table, LongConsumer reserver) {
+        return cursors == null
+                ? table.computeOriginalStates(getLimit(), reserver).map(List::of)
+                : table.readChanges(cursors, reserver).map(GroupChanges::toBatches);
     }
 
     public Fragment getFragment() {

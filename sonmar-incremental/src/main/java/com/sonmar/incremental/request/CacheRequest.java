@@ -2,6 +2,7 @@ package com.sonmar.incremental.request;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.ByteString;
+import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.time.TimeRanges;
@@ -39,6 +40,7 @@ public sealed interface CacheRequest {
      *
      * @param panelId the SHA-256 of the template
      * @param template if null, a worker that lacks it answers {@link CacheOutcome#UNKNOWN_PANEL}
+     * @param cursors unless null, the output is the {@link com.sonmar.execution.aggregate.GroupChanges} since one of them
      */
     record PanelRefresh(
             TableCut cut,
@@ -46,15 +48,16 @@ public sealed interface CacheRequest {
             @Nullable PanelTemplate template,
             TimeRanges times,
             long nowMicros,
+            @Nullable List<ChangeCursor> cursors,
             Effort effort)
             implements ViewRead {
         @Override
         public PanelRefresh withEffort(Effort newEffort) {
-            return new PanelRefresh(cut, panelId, template, times, nowMicros, newEffort);
+            return new PanelRefresh(cut, panelId, template, times, nowMicros, cursors, newEffort);
         }
 
         public PanelRefresh withoutTemplate() {
-            return new PanelRefresh(cut, panelId, null, times, nowMicros, effort);
+            return new PanelRefresh(cut, panelId, null, times, nowMicros, cursors, effort);
         }
     }
 

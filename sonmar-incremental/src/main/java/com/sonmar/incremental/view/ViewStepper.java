@@ -114,13 +114,15 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
             boolean isLastAttempt =
                     attempt == REREAD_DIVISORS.size() || !version.plan().groupsByTime();
             Optional<CacheResult> result = view.accessVersion(version, () -> {
-                Optional<Batch> output = view.getTable(memory)
-                        .computeOriginalStates(version.plan().getLimit(), reservation::resize);
-                reservation.resize(output.map(Batch::getSizeInBytes).orElse(0L));
+                Optional<List<Batch>> output = version.plan().readOutput(view.getTable(memory), reservation::resize);
+                reservation.resize(output.stream()
+                        .flatMap(List::stream)
+                        .mapToLong(Batch::getSizeInBytes)
+                        .sum());
                 if (output.isEmpty() && isLastAttempt) {
                     view.discardState();
                 }
-                return output.map(states -> CacheResult.of(CacheOutcome.REFRESHED, 0, List.of(states)))
+                return output.map(states -> CacheResult.of(CacheOutcome.REFRESHED, 0, states))
                         .orElseGet(() -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE));
             });
             if (isLastAttempt || result.isEmpty() || result.get().hasOutput()) {

@@ -113,7 +113,9 @@ public final class Views {
                 ? CacheResult.of(CacheOutcome.UNKNOWN_PANEL)
                 : refreshView(
                         new IncrementalView.Version(
-                                panel.bindWindow(request.times(), request.nowMicros()), request.cut()),
+                                panel.bindWindow(request.times(), request.nowMicros())
+                                        .withCursors(request.cursors()),
+                                request.cut()),
                         request.effort(),
                         memory);
     }
@@ -329,6 +331,11 @@ public final class Views {
             if (result.hasOutput() && start.isPresent()) {
                 return CacheResult.of(
                         start.get().getOutcome(), start.get().summary().readRowCount(), result.batches());
+            }
+            if (start.isPresent() && result.getOutcome() == CacheOutcome.NOT_SUBTRACTABLE) {
+                // The segments have added and removed more extreme values than a state keeps. A scan for a seed reads
+                // none of those.
+                return CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
             }
             if (result.hasOutput() || start.isPresent() || view.hasState()) {
                 return result;

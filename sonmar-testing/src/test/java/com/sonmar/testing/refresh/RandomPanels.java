@@ -50,6 +50,77 @@ final class RandomPanels {
                 };
     }
 
+    /** Draws a panel that ranks rows, joins both fact tables, or aggregates groups or neighboring rows. */
+    String drawCompositePanel() {
+        String key = drawText("f.customer", "f.customer", "f.id % 700", "f.kind", "round(f.score)", "$extra");
+        String order = drawText(
+                "$t DESC", "$t", "$amount DESC NULLS LAST", "f.score, f.kind DESC", "round($amount, f.quantity)");
+        String columns = "f.id, f.store, f.kind, f.customer, f.quantity, f.score, $t, $amount, $extra";
+        String top = "(SELECT *, %s() OVER (PARTITION BY %s ORDER BY %s) n FROM %s) f WHERE n <= %d"
+                .formatted(drawText("row_number", "rank", "dense_rank"), key, order, drawRows(), 1 + random.nextInt(3));
+        String other = drawText(
+                        "(SELECT f.id k, f.kind area, $amount rate FROM %s) d",
+                        "(SELECT f.customer k, min(f.kind) area, sum($amount) rate FROM %s GROUP BY 1) d",
+                        "(SELECT DISTINCT ON (f.customer) f.customer k, f.kind area, $amount rate FROM %s ORDER BY 1, $t DESC) d")
+                .replace("%s", drawRows());
+        String match = drawText("d.k = f.id", "d.k = f.customer", "d.k = f.id / 2 AND d.rate > $amount");
+        return switch (random.nextInt(9)) {
+            case 0 -> "SELECT n, f.kind, f.score, $amount FROM " + top;
+            case 1 -> drawAggregation(top, false);
+            case 2, 3, 4 ->
+                drawAggregation(drawRows() + drawText(" JOIN ", " LEFT JOIN ") + other + " ON " + match, true);
+            case 5 ->
+                drawAggregation(
+                        "%s WHERE %s (SELECT FROM %s WHERE %s)"
+                                .formatted(drawRows(), drawText("EXISTS", "NOT EXISTS"), other, match),
+                        false);
+            case 6 ->
+                "SELECT n > 1, count(*), count(v), min(k), %s FROM (SELECT %s k, count(*) n, %s v, sum($amount) s FROM %s GROUP BY 1) g GROUP BY 1"
+                        .formatted(
+                                drawText(
+                                        "avg(s)",
+                                        "count(DISTINCT v)",
+                                        "percentile_disc(0.5) WITHIN GROUP (ORDER BY s)"),
+                                key,
+                                drawMeasure(false),
+                                drawRows());
+            case 7 ->
+                drawAggregation(
+                                "(SELECT %s, lag(f.kind) OVER w area, lead($amount) OVER w rate FROM %s WINDOW w AS (PARTITION BY %s ORDER BY %s)) f"
+                                        .formatted(columns, drawRows(), key, order),
+                                true)
+                        .replaceAll("\\bd\\.(area|rate)", "f.$1");
+            default ->
+                "SELECT f.store, string_agg(f.kind, ',' ORDER BY %s), array_agg(f.score) FROM %s GROUP BY 1"
+                        .formatted(order, drawRows());
+        };
+    }
+
+    /** The rows of either fact table, some of them selected by the current time beside another column. */
+    private String drawRows() {
+        return "(SELECT * FROM %s f WHERE %s AND %s) f"
+                .formatted(
+                        drawText("$events", "$orders"),
+                        drawFilter(false),
+                        random.nextInt(6) == 0 ? "$t + f.quantity * interval '1 second' < now()" : drawWindow());
+    }
+
+    private String drawAggregation(String source, boolean hasJoin) {
+        String key = hasJoin && random.nextBoolean() ? drawText("d.area", "d.rate > 50") : drawKey(false);
+        return "SELECT %s, %s, %s FROM %s GROUP BY 1%s"
+                .formatted(
+                        key,
+                        drawMeasure(hasJoin),
+                        hasJoin
+                                ? drawText(
+                                        "count(*) FILTER (WHERE d.rate > 50)",
+                                        "avg(d.rate)",
+                                        "sum(CASE WHEN d.area = 'kind0' THEN $amount ELSE 0 END)")
+                                : "count(*)",
+                        source,
+                        drawText("", "", " ORDER BY 3 DESC, 1 LIMIT 4"));
+    }
+
     private String drawJoin() {
         return drawText(" JOIN", " JOIN", " LEFT JOIN") + " $stores d ON "
                 + drawText(

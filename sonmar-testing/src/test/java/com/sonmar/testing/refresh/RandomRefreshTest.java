@@ -35,7 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RandomRefreshTest {
     private static final long FIRST_SEED = Long.getLong("refresh.first-seed", 0);
-    private static final int SEED_COUNT = Integer.getInteger("refresh.seeds", 12);
+    private static final int SEED_COUNT = Integer.getInteger("refresh.seeds", 18);
+
+    /** Of every 18 seeds, those from this one on have composite panels. */
+    private static final int FIRST_COMPOSITE_SEED = 12;
+
     private static final int CONCURRENT_SEED_COUNT = 6;
     private static final int PANEL_COUNT = 10;
     private static final int STEP_COUNT = 40;
@@ -74,7 +78,8 @@ class RandomRefreshTest {
         try (RandomTables tables =
                         new RandomTables(cluster, seed, clockChange.getInstant(), importDirectory, trace::add);
                 RefreshChecker checker = new RefreshChecker(cluster, timeZone)) {
-            new SeedRun(cluster, random, timeZone, tables, checker, trace).runSteps(clockChange);
+            new SeedRun(cluster, random, timeZone, tables, checker, trace)
+                    .runSteps(clockChange, Math.floorMod(seed, 18) >= FIRST_COMPOSITE_SEED);
         } catch (SQLException
                 | IOException
                 | ExecutionException
@@ -149,11 +154,11 @@ class RandomRefreshTest {
             this.trace = trace;
         }
 
-        void runSteps(ClockChange clockChange)
+        void runSteps(ClockChange clockChange, boolean isComposite)
                 throws SQLException, IOException, ExecutionException, InterruptedException {
             RandomPanels generator = new RandomPanels(random, clockChange.getTimeZone());
             List<Panel> panels = Stream.generate(() -> new Panel(
-                            generator.drawPanel(),
+                            isComposite ? generator.drawCompositePanel() : generator.drawPanel(),
                             clockChange.getInstant().minus(Duration.ofMinutes(random.nextInt(40)))))
                     .limit(PANEL_COUNT)
                     .toList();

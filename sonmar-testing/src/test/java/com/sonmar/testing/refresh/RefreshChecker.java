@@ -2,17 +2,17 @@ package com.sonmar.testing.refresh;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Runs queries as a dashboard does, and compares each answer with that of {@code sonmar.cache = off} at the same cut. */
 final class RefreshChecker implements AutoCloseable {
-    private static final Pattern READ_ROW_COUNT = Pattern.compile("(\\d+) rows read");
-
     private final SqlClient client;
     private final SqlClient rerunClient;
     private final SqlClient scanClient;
@@ -33,11 +33,15 @@ final class RefreshChecker implements AutoCloseable {
 
     /** Starts a cluster that tiers only on request, and whose workers soon release an archived tail. */
     static TestCluster startCluster() {
-        return TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
+        return startCluster(_ -> {});
+    }
+
+    static TestCluster startCluster(Consumer<ClusterOptions> configure) {
+        return TestCluster.start(configure.andThen(options -> options.setNodeCount(Role.GATEWAY, 2)
                 .setNodeCount(Role.WORKER, Integer.getInteger("refresh.workers", 3))
                 .putSetting("log.shards", "4")
                 .putSetting("tiering.interval", "1h")
-                .putSetting("worker.tail-retention", "2s"));
+                .putSetting("worker.tail-retention", "2s")));
     }
 
     void execute(String sql) throws SQLException {
@@ -83,6 +87,21 @@ final class RefreshChecker implements AutoCloseable {
         return client.queryRows("EXPLAIN ANALYZE " + sql).toString();
     }
 
+    /** Returns the value of {@code now()} at a cut. */
+    String queryCutTime(String cutToken) throws SQLException {
+        scanClient.execute("SET sonmar.cut = '" + cutToken + "'");
+        return scanClient.queryValue("SELECT now()");
+    }
+
+    /** Returns the sum of the numbers in the first group of each match of {@code pattern}. */
+    static long sumMatches(String pattern, String plan) {
+        return Pattern.compile(pattern)
+                .matcher(plan)
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
+    }
+
     @Override
     public void close() throws SQLException {
         try (client;
@@ -99,11 +118,8 @@ final class RefreshChecker implements AutoCloseable {
     }
 
     private static long countReadRows(SqlClient client, String sql) throws SQLException {
-        return READ_ROW_COUNT
-                .matcher(client.queryRows("EXPLAIN ANALYZE " + sql).toString())
-                .results()
-                .mapToLong(match -> Long.parseLong(match.group(1)))
-                .sum();
+        return sumMatches(
+                "(\\d+) rows read", client.queryRows("EXPLAIN ANALYZE " + sql).toString());
     }
 
     private static List<List<String>> queryRows(SqlClient client, String sql, String label) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Panels that are more than a plain aggregation equal a scan, and their refreshes read or transfer few rows. */
 class RefreshCostTest {
@@ -66,19 +65,20 @@ class RefreshCostTest {
         assertThat(plans).allSatisfy(plan -> {
             String stage = plan.substring(plan.indexOf("scan facts"));
             assertThat(stage).contains("a view was refreshed");
-            assertThat(sumMatches("(\\d+) rows read", stage)).as(plan).isLessThan(ROW_COUNT / 3);
+            assertThat(RefreshChecker.sumMatches("(\\d+) rows read", stage))
+                    .as(plan)
+                    .isLessThan(ROW_COUNT / 3);
         });
     }
 
     @Test
-    @ExpectedToFail(value = "a joined table is read whole after each change", withExceptions = AssertionError.class)
     void changeOfADimensionReadsOnlyItsChangedRows() throws SQLException {
         createTables(false);
         String plan = refreshPanels(List.of(
                         "SELECT segment, count(*) FROM facts JOIN customers USING (customer) WHERE %s GROUP BY 1"))
                 .getFirst();
 
-        assertThat(sumMatches("(\\d+) rows read", plan)).as(plan).isLessThan(10_000);
+        assertThat(RefreshChecker.sumMatches("(\\d+) rows read", plan)).as(plan).isLessThan(10_000);
     }
 
     @ParameterizedTest
@@ -94,7 +94,7 @@ class RefreshCostTest {
                         "SELECT count(DISTINCT customer), percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s AND store = 99"));
 
         assertThat(plans)
-                .allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan))
+                .allSatisfy(plan -> assertThat(RefreshChecker.sumMatches("Output: (\\d+) rows", plan))
                         .as(plan)
                         .isBetween(1L, 9L));
     }
@@ -109,7 +109,7 @@ class RefreshCostTest {
                         "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING max(store) = 3 ORDER BY 2, 1 LIMIT 5"));
 
         assertThat(plans)
-                .allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan))
+                .allSatisfy(plan -> assertThat(RefreshChecker.sumMatches("Output: (\\d+) rows", plan))
                         .as(plan)
                         .isBetween(5L, 500L));
     }
@@ -129,7 +129,6 @@ class RefreshCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a view's state has no row order", withExceptions = AssertionError.class)
     void orderDependentAggregateComesFromAView() throws SQLException {
         createTables(false);
 
@@ -181,7 +180,9 @@ class RefreshCostTest {
         for (String panel : panels) {
             String plan =
                     client.queryRows("EXPLAIN ANALYZE " + panel.formatted("t")).toString();
-            assertThat(sumMatches("(\\d+) rows read", plan)).as(plan).isBetween(50L, 5000L);
+            assertThat(RefreshChecker.sumMatches("(\\d+) rows read", plan))
+                    .as(plan)
+                    .isBetween(50L, 5000L);
         }
     }
 
@@ -278,13 +279,5 @@ class RefreshCostTest {
 
     private static String addWindow(String panel, int round) {
         return panel.formatted("t >= %s + interval '%d seconds'".formatted(START, 20 * round));
-    }
-
-    private static long sumMatches(String pattern, String plan) {
-        return Pattern.compile(pattern)
-                .matcher(plan)
-                .results()
-                .mapToLong(match -> Long.parseLong(match.group(1)))
-                .sum();
     }
 }

@@ -1,0 +1,278 @@
+package com.sonmar.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.aggregate.RetractableAggregation;
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.aggregate.ValueSummary;
+import com.sonmar.execution.batch.Projection;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.mirror.ViewMirror;
+import com.sonmar.execution.mirror.ViewMirrors;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.scalar.ComparisonOperator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link DerivedPlan} with its inputs at one cut. A step from another cut evaluates the driver's affected partitions at both, and
+ * adds the difference to the aggregate's state. See journal/derived-aggregations.md.
+ *
+ * @param inputs the driver is first
+ * @param driverKeyCount the driver's first columns, which are the group keys of its mirror
+ */
+record DerivedQuery(
+        DerivedPlan plan,
+        List<MirroredInput> inputs,
+        List<Batch> constants,
+        int driverKeyCount,
+        PipelineRunner runner) {
+    private static final Expression PLACEHOLDER = new Expression.Parameter(0, DataType.BOOLEAN);
+
+    /** What the states of one panel share. The plan has a placeholder for each moving condition, and for each other moving time. */
+    private record StateKey(
+            DerivedPlan plan, List<Long> mirrorIds, List<PlanNode> operators, List<Boolean> duplicateOmissions) {}
+
+    /** What a state is a function of, beside its key. */
+    private record StateVersion(
+            DerivedPlan plan, List<Expression> movingConditions, List<Integer> versionNumbers, FixedParts fixedParts) {}
+
+    /** A state starts over when one of these changes. {@code shape} has a placeholder for each moving condition. */
+    private record FixedParts(DerivedPlan shape, List<PlanNode> operators, List<HashCode> constantDigests) {}
+
+    /** Guarded by its lock. It has a version only while the table is consistent. */
+    private static final class State {
+        final ReentrantLock lock = new ReentrantLock();
+
+        @Nullable
+        StateVersion version;
+
+        @Nullable
+        RetractableTable table;
+    }
+
+    /** Returns the keys and the results of the plan's groups, or at least of those within {@code limit}. */
+    Batch computeResults(ViewMirrors mirrors, FragmentOutput.@Nullable GroupLimit limit) {
+        Batch states = computeStates(mirrors, limit);
+        if (ValueSummary.isSupported(plan.aggregation())) {
+            return states;
+        }
+        GroupTable groups = new GroupTable(
+                ColumnMapping.getTypes(plan.aggregation().groupKeys()),
+                plan.aggregation().aggregates());
+        groups.mergeStates(states);
+        return groups.getResults();
+    }
+
+    private Batch computeStates(ViewMirrors mirrors, FragmentOutput.@Nullable GroupLimit limit) {
+        MovingTimes times = new MovingTimes(runner.getContext().nowMicros(), -1);
+        List<Expression> conditions = new ArrayList<>();
+        DerivedPlan shape = plan.rewriteExpressions(expression -> replaceConditions(expression, times, conditions));
+        List<PlanNode> operators = Transforms.mapList(inputs, MirroredInput::operators);
+        StateKey key = new StateKey(
+                shape.rewriteExpressions(expression -> removeTimes(expression, times)),
+                Transforms.mapList(inputs, input -> input.version().mirror().getId()),
+                Transforms.mapList(
+                        operators,
+                        node -> Plans.rewriteExpressions(node, expression -> removeTimes(expression, times))),
+                Transforms.mapList(inputs, MirroredInput::omitsDuplicates));
+        StateVersion version = new StateVersion(
+                plan,
+                conditions,
+                Transforms.mapList(inputs, input -> input.version().number()),
+                new FixedParts(
+                        shape,
+                        operators,
+                        Transforms.mapList(
+                                constants, rows -> Hashing.sha256().hashBytes(BatchCodec.encodeTransient(rows)))));
+        State state = mirrors.getOrCreateState(key, State.class, State::new);
+        try {
+            state.lock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            Batch states = advanceState(state, version, limit);
+            mirrors.recordStateSize(key, state, requireNonNull(state.table).getSizeInBytes());
+            return states;
+        } finally {
+            state.lock.unlock();
+        }
+    }
+
+    private Batch advanceState(State state, StateVersion version, FragmentOutput.@Nullable GroupLimit limit) {
+        StateVersion previous = state.version;
+        RetractableTable table = state.table;
+        if (previous != null
+                && table != null
+                && previous.fixedParts.equals(version.fixedParts)
+                && computeDelta(previous, version).orElse(null)
+                        instanceof Delta(List<Batch> added, List<Batch> removed)) {
+            state.version = null;
+            if (table.applyDelta(added, removed)
+                    && table.computeOriginalStates(limit).orElse(null) instanceof Batch states) {
+                state.version = version;
+                return states;
+            }
+        }
+        table = new RetractableAggregation(plan.aggregation()).createTable();
+        evaluateGroups(version, inputs.getFirst().version().filterRows(Expressions.TRUE))
+                .forEach(table::addStates);
+        state.table = table;
+        state.version = version;
+        return table.computeOriginalStates(limit).orElseThrow();
+    }
+
+    private record Delta(List<Batch> added, List<Batch> removed) {}
+
+    /** Returns nothing if a mirror has dropped the version of {@code previous}, or if starting over evaluates fewer groups. */
+    private Optional<Delta> computeDelta(StateVersion previous, StateVersion version) {
+        if (previous.versionNumbers.equals(version.versionNumbers)
+                && previous.movingConditions.equals(version.movingConditions)) {
+            return Optional.of(new Delta(List.of(), List.of()));
+        }
+        try {
+            Batch partitions = projectRows(findAffectedGroups(previous, version), plan.partitionKeys());
+            Batch added = findRows(version, 0, plan.partitionKeys(), partitions);
+            Batch removed = findRows(previous, 0, plan.partitionKeys(), partitions);
+            return removed.rowCount() > inputs.getFirst().version().rowCount() - added.rowCount()
+                    ? Optional.empty()
+                    : Optional.of(new Delta(evaluateGroups(version, added), evaluateGroups(previous, removed)));
+        } catch (ViewMirror.ExpiredVersionException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the driver's groups that have changed, that match a changed row, or for which a moving condition has another value. */
+    private Batch findAffectedGroups(StateVersion previous, StateVersion version) {
+        ViewMirror.Version driver = inputs.getFirst().version();
+        List<Batch> groups = new ArrayList<>(List.of(driver.findChangedRows(previous.versionNumbers.getFirst())));
+        for (DerivedPlan.MirroredSide side : plan.listMirroredSides()) {
+            Batch changed = inputs.get(side.inputIndex())
+                    .version()
+                    .findChangedRows(previous.versionNumbers.get(side.inputIndex()));
+            groups.add(driver.findRows(side.driverKeys(), projectRows(changed, side.keys())));
+        }
+        List<Expression> differences = new ArrayList<>();
+        for (int index = 0; index < version.movingConditions.size(); index++) {
+            Expression before = previous.movingConditions.get(index);
+            Expression after = version.movingConditions.get(index);
+            if (!before.equals(after)) {
+                differences.add(Expressions.compare("<>", before, after));
+                differences.add(Expressions.compare("<>", new Expression.IsNull(before), new Expression.IsNull(after)));
+            }
+        }
+        if (!differences.isEmpty()) {
+            groups.add(driver.filterRows(Expressions.or(differences)));
+        }
+        return Batch.concatenate(driver.mirror().getTypes(), groups);
+    }
+
+    /** Returns the retractable states to which the driver's {@code groups} contribute at {@code version}. */
+    private List<Batch> evaluateGroups(StateVersion version, Batch groups) {
+        if (groups.rowCount() == 0) {
+            return List.of();
+        }
+        Pipeline pipeline = inputs.getFirst().reader().apply(groups);
+        List<Expression> columns = new ArrayList<>(pipeline.outputs());
+        for (DerivedPlan.Step step : version.plan.steps()) {
+            if (step.side() instanceof DerivedPlan.Side side) {
+                int firstColumn = pipeline.getColumnCount();
+                columns.addAll(ColumnMapping.createReferences(side.types(), firstColumn));
+                pipeline = pipeline.addStep(new Pipeline.JoinStep(
+                        step.joinType(),
+                        firstColumn,
+                        readSide(version, side, groups),
+                        Expressions.substituteColumns(step.predicate(), columns)));
+            } else {
+                pipeline = pipeline.addStep(
+                        new Pipeline.FilterStep(Expressions.substituteColumns(step.predicate(), columns)));
+            }
+        }
+        List<Expression> outputs =
+                Plans.rewriteAll(version.plan.outputs(), output -> Expressions.substituteColumns(output, columns));
+        boolean readsStates = outputs.size()
+                > plan.rollup().keyTypes().size() + plan.rollup().terms().size();
+        Queue<Batch> states = new ConcurrentLinkedQueue<>();
+        runner.readRows(
+                PipelineRelation.of(pipeline),
+                _ -> outputs,
+                rows -> states.add(plan.rollup()
+                        .computeStates(
+                                rows,
+                                readsStates
+                                        ? selectGroups(groups, (LongVector)
+                                                rows.columns().getLast())
+                                        : groups)));
+        return List.copyOf(states);
+    }
+
+    private Batch readSide(StateVersion version, DerivedPlan.Side side, Batch driverGroups) {
+        return switch (side) {
+            case DerivedPlan.ConstantSide constant -> constants.get(constant.batchIndex());
+            case DerivedPlan.MirroredSide(
+                    int input,
+                    List<DataType> _,
+                    List<Expression> driverKeys,
+                    List<Expression> keys) ->
+                inputs.get(input)
+                        .readRows(findRows(version, input, keys, projectRows(driverGroups, driverKeys)), runner);
+        };
+    }
+
+    private Batch findRows(StateVersion version, int input, List<Expression> keys, Batch values) {
+        return inputs.get(input).version().mirror().findRows(version.versionNumbers.get(input), keys, values);
+    }
+
+    private Batch projectRows(Batch rows, List<Expression> expressions) {
+        return new Projection(expressions, runner.getContext()).evaluate(rows);
+    }
+
+    private static Batch selectGroups(Batch groups, LongVector indexes) {
+        int[] rows = new int[indexes.size()];
+        Arrays.setAll(rows, row -> (int) indexes.values()[row]);
+        return groups.select(rows, rows.length);
+    }
+
+    /** Moves to {@code conditions} each comparison that has a moving time and reads only the driver's group keys. */
+    private Expression replaceConditions(Expression expression, MovingTimes times, List<Expression> conditions) {
+        if (!times.isMoving(expression)) {
+            return expression;
+        }
+        if (ComparisonOperator.find(expression) != null && ColumnMapping.readsOnly(expression, 0, driverKeyCount)) {
+            conditions.add(expression);
+            return PLACEHOLDER;
+        }
+        return Expressions.withChildren(
+                expression,
+                Plans.rewriteAll(
+                        Expressions.getChildren(expression), child -> replaceConditions(child, times, conditions)));
+    }
+
+    private static Expression removeTimes(Expression expression, MovingTimes times) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Constant && times.isMoving(node)
+                        ? new Expression.Parameter(1, node.type())
+                        : node);
+    }
+}

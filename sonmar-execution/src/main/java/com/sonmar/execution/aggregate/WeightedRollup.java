@@ -1,0 +1,90 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.plan.AggregateCall;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Computes the partial states of {@code calls} from rows that each stand for one group of a finer aggregation. */
+public record WeightedRollup(List<DataType> keyTypes, List<AggregateCall> calls, List<Term> terms) {
+    /** One input column, and the call to which it contributes. A call may have several. */
+    public sealed interface Term {
+        int call();
+    }
+
+    /** Each value is added once. */
+    public record Values(int call) implements Term {}
+
+    /** Each value is added once for each row of the finer group, whose count is in {@code countColumn}. */
+    public record RepeatedValues(int call, int countColumn) implements Term {}
+
+    /** Where the column is true, the finer group's state from {@code firstColumn} on is merged. */
+    public record States(int call, int firstColumn) implements Term {}
+
+    /**
+     * @param rows the keys, and then a column for each term
+     * @param finerStates the finer group of each row, unless all terms are {@link Values}
+     */
+    public Batch computeStates(Batch rows, Batch finerStates) {
+        GroupTable table = new GroupTable(keyTypes, calls);
+        SharedArrays.runScoped(() -> {
+            RowGroups groups =
+                    table.assignRowGroups(Batches.sliceColumns(rows, 0, keyTypes.size()), new int[rows.rowCount()]);
+            int column = keyTypes.size();
+            for (Term term : terms) {
+                Vector values = rows.getColumn(column++);
+                Accumulator accumulator = table.getAccumulator(term.call());
+                switch (term) {
+                    case Values _ -> accumulator.addNullableValues(groups, values);
+                    case RepeatedValues(int call, int countColumn) ->
+                        addRepeatedValues(
+                                accumulator,
+                                calls.get(call),
+                                groups.getGroups(),
+                                values,
+                                ((LongVector) finerStates.getColumn(countColumn)).values());
+                    case States(int _, int firstColumn) -> {
+                        long[] flags = ((LongVector) values).values();
+                        int[] selected = IntStream.range(0, rows.rowCount())
+                                .filter(row -> flags[row] != 0 && !values.isNull(row))
+                                .toArray();
+                        Batch states = Batches.sliceColumns(
+                                finerStates,
+                                firstColumn,
+                                firstColumn + accumulator.getStateTypes().size());
+                        accumulator.mergeStates(
+                                mapRows(selected, groups.getGroups()), states.select(selected, selected.length), 0);
+                    }
+                }
+            }
+        });
+        return table.getStates();
+    }
+
+    /** Doubles each value's state once for each bit of its count, and merges the states of the bits that are set. */
+    private static void addRepeatedValues(
+            Accumulator target, AggregateCall call, int[] groups, Vector values, long[] counts) {
+        int[] rows = IntStream.range(0, values.size()).toArray();
+        Accumulator powers = Accumulators.create(call);
+        powers.setGroupCount(rows.length);
+        powers.addNullableValues(new RowGroups(new RowCodes(rows, rows.length, rows.length), null), values);
+        for (long bit = 1; rows.length > 0; bit *= 2) {
+            long mask = bit;
+            int[] merged =
+                    IntStream.of(rows).filter(row -> (counts[row] & mask) != 0).toArray();
+            target.mergeStates(mapRows(merged, groups), new Batch(powers.selectStates(merged), merged.length), 0);
+            rows = IntStream.of(rows).filter(row -> counts[row] >= 2 * mask).toArray();
+            powers.mergeStates(rows, new Batch(powers.selectStates(rows), rows.length), 0);
+        }
+    }
+
+    private static int[] mapRows(int[] rows, int[] groups) {
+        return IntStream.of(rows).map(row -> groups[row]).toArray();
+    }
+}
