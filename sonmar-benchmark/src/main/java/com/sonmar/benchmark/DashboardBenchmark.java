@@ -44,7 +44,9 @@ public final class DashboardBenchmark {
     /** Where the panels come from: a list of templates, or a grammar. */
     public enum Workload {
         STANDARD,
-        VARIED
+        VARIED,
+        /** Like {@link #VARIED}, with top rows, joins of large tables, ageing and nested aggregates. */
+        RETAIL
     }
 
     /** The event rate of the history that panels read. */
@@ -135,9 +137,15 @@ public final class DashboardBenchmark {
                     : history.withStart(now - Dataset.WINDOW_MICROS);
             // A keyed table takes imports only before its first write.
             importWindow(target, Table.ORDERS, history, dataset);
-            try (PanelWorkload panels = workload == Workload.VARIED
+            try (PanelWorkload panels = workload != Workload.STANDARD
                     ? new VariedWorkload(
-                            target, dataset, options.checkCount, scenario.getLoadDuration(), cutRetention, console)
+                            target,
+                            dataset,
+                            workload == Workload.RETAIL,
+                            options.checkCount,
+                            scenario.getLoadDuration(),
+                            cutRetention,
+                            console)
                     : createStandardWorkload(dataset)) {
                 try (DashboardRun run = startRun(
                         loadTarget, dataset, panels, interval -> new ClusterMonitor(cluster, target, interval))) {

@@ -142,7 +142,8 @@ final class DashboardCommands {
         @Option(
                 names = "--workload",
                 paramLabel = "NAME",
-                description = "standard (default): panels from 40 templates; varied: panels from a grammar.")
+                description =
+                        "standard (default): panels from 40 templates; varied: panels from a grammar; retail: its mix of composite panels.")
         DashboardBenchmark.Workload workload = DashboardBenchmark.Workload.STANDARD;
 
         @Option(
@@ -185,7 +186,7 @@ final class DashboardCommands {
                             || historyDirectory != null)) {
                 throw new ParameterException(
                         Objects.requireNonNull(spec).commandLine(),
-                        "--peer %s does not support --fill import, --workload varied or --history-dir".formatted(peer));
+                        "--peer %s does not support --fill import, --workload or --history-dir".formatted(peer));
             }
             DashboardBenchmark benchmark = new DashboardBenchmark(
                     findsMaxRate

@@ -18,6 +18,13 @@ public enum QueryClass {
     EXACT_PERCENTILE(0, 1),
     LATEST_ROWS(0, 2),
     KEY_LOOKUP(5, 3),
+    /** This and the next five are equal parts of the retail mix. */
+    TOP_ROWS(0, 0),
+    CHANGING_JOIN(0, 0),
+    SEMI_JOIN(0, 0),
+    AGEING(0, 0),
+    NESTED_AGGREGATE(0, 0),
+    SEQUENCE(0, 0),
     AD_HOC(0, 0);
 
     private final int percentage;

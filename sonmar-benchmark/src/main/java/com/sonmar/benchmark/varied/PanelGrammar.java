@@ -106,7 +106,7 @@ final class PanelGrammar {
                                 + ") WITHIN GROUP (ORDER BY " + money + ")");
             case LATEST_ROWS -> writeLatestRows();
             case KEY_LOOKUP -> writeKeyLookup();
-            case AD_HOC -> throw new IllegalArgumentException("the query class " + queryClass + " has no panels");
+            default -> throw new IllegalArgumentException("the varied mix has no query class " + queryClass);
         };
         return switch (shape.drawInteger(1, 20)) {
             case 1 -> "SELECT * FROM (" + statement + ") AS virtual_table LIMIT 10000";

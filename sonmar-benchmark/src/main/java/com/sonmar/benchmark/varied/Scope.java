@@ -47,6 +47,10 @@ enum Scope {
         return this == STORE || this == STORE_NAME_JOIN;
     }
 
+    boolean isFewStores() {
+        return compareTo(DISTRICT_SUBQUERY) <= 0;
+    }
+
     /** Returns a condition on the fact table {@code f}. */
     String writeCondition(Choices literals) {
         int store = drawStore(literals);

@@ -21,7 +21,7 @@ final class VariedDashboards implements DashboardSource {
     private static final int WALLBOARD_PERCENTAGE = 4;
     private static final List<Integer> REFRESH_SECONDS =
             List.of(5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 10, 10, 10, 30, 30, 60, 60, 300, 300);
-    private static final List<QueryClass> CLASS_MIX = Arrays.stream(QueryClass.values())
+    static final List<QueryClass> VARIED_MIX = Arrays.stream(QueryClass.values())
             .flatMap(queryClass -> Collections.nCopies(queryClass.getVariedPercentage(), queryClass).stream())
             .toList();
 
@@ -37,12 +37,13 @@ final class VariedDashboards implements DashboardSource {
         long runQuery(QueryClass queryClass, String sql, long deadlineMicros);
     }
 
-    VariedDashboards(long seed, double queryRate, RunParameters run, QueryRunner runner) {
+    /** {@code classMix} has each class as often as its weight. */
+    VariedDashboards(long seed, List<QueryClass> classMix, double queryRate, RunParameters run, QueryRunner runner) {
         random = new SplittableRandom(seed);
         this.queryRate = queryRate;
         this.run = run;
         this.runner = runner;
-        classes = repeatShuffled(CLASS_MIX, random);
+        classes = repeatShuffled(classMix, random);
         scopes = repeatShuffled(Scope.MIX, random);
     }
 

@@ -17,6 +17,9 @@ record VariedPanel(Shape shape, long literalSeed) {
     record RunParameters(long hourShiftSeconds, Duration denseEdgeWindow, long orderBound) {}
 
     String writeSql(long timeMicros, RunParameters run) {
-        return shape.author.applyStyle(new PanelGrammar(this, timeMicros, run).writeStatement());
+        return shape.author.applyStyle(
+                RetailGrammar.CLASSES.contains(shape.queryClass)
+                        ? new RetailGrammar(this, timeMicros).writeStatement()
+                        : new PanelGrammar(this, timeMicros, run).writeStatement());
     }
 }

@@ -8,9 +8,11 @@ import com.sonmar.benchmark.load.FailureLog;
 import com.sonmar.benchmark.load.PanelWorkload;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.model.CheckResult;
+import com.sonmar.benchmark.query.QueryClass;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.common.error.SonmarException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +30,7 @@ public final class VariedWorkload implements PanelWorkload {
 
     private final SonmarTarget target;
     private final Dataset dataset;
+    private final List<QueryClass> classMix;
     private final Console console;
     private final ScanChecker checker;
     private final FailureLog changeFailures = new FailureLog();
@@ -37,12 +40,14 @@ public final class VariedWorkload implements PanelWorkload {
     public VariedWorkload(
             SonmarTarget target,
             Dataset dataset,
+            boolean isRetailMix,
             int checksPerClass,
             Duration loadDuration,
             Duration cutRetention,
             Console console) {
         this.target = target;
         this.dataset = dataset;
+        classMix = isRetailMix ? RetailGrammar.CLASSES : VariedDashboards.VARIED_MIX;
         this.console = console;
         checker = new ScanChecker(target, checksPerClass, Math.min(Micros.fromDuration(loadDuration), (long)
                 (Micros.fromDuration(cutRetention) * SAMPLED_RETENTION_FRACTION)));
@@ -63,6 +68,7 @@ public final class VariedWorkload implements PanelWorkload {
                 Duration.ofSeconds((startMicros - dataset.getHistoryEnd() + DENSE_RANGE_AGE_MICROS) / Micros.SECOND);
         return new VariedDashboards(
                 dataset.getSeed(),
+                classMix,
                 queryRate,
                 new VariedPanel.RunParameters(hourShiftSeconds, denseEdgeWindow, dataset.getInitialOrderBound()),
                 checker);

@@ -53,7 +53,11 @@ class VariedDashboardsTest {
 
     private static List<Dashboard> createDashboards(long seed) {
         return new VariedDashboards(
-                        seed, 2400, new VariedPanel.RunParameters(600, Duration.ofHours(4), 1000), (_, _, _) -> 0)
+                        seed,
+                        VariedDashboards.VARIED_MIX,
+                        2400,
+                        new VariedPanel.RunParameters(600, Duration.ofHours(4), 1000),
+                        (_, _, _) -> 0)
                 .createDashboards();
     }
 
