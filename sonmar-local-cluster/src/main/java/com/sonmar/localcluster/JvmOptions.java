@@ -41,6 +41,26 @@ final class JvmOptions {
             "-XX:MaxVectorSize=16",
             "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
 
+    private static final String KERNEL_METHODS = "com.sonmar.common.batch.Simd*::";
+
+    /**
+     * A new process keeps C2 busy for a minute. Meanwhile a Vector API loop is about 100 times slower than compiled, and so is any loop
+     * whose profile counters many threads update. See journal/cold-start.md.
+     */
+    private static final List<String> SHORT_COMPILER_QUEUE = List.of(
+            // Smaller compilation units halve the compiler's work.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=800",
+            // By default a backlog of C2 postpones the profiling of new methods, and with it their compilation.
+            "-XX:Tier3DelayOn=100000",
+            "-XX:CompileCommand=quiet",
+            // A compilation for which a thread waits comes first in the queue.
+            "-XX:CompileCommand=BackgroundCompilation," + KERNEL_METHODS + "*,false",
+            "-XX:CompileCommand=CompileThresholdScaling," + KERNEL_METHODS + "*,0.1",
+            "-XX:CompileCommand=dontinline," + KERNEL_METHODS + "*Prefix",
+            "-XX:CompileCommand=dontinline," + KERNEL_METHODS + "unpackNear*",
+            "-XX:CompileCommand=dontinline," + KERNEL_METHODS + "unpackLanes");
+
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
     private JvmOptions() {}
@@ -62,7 +82,7 @@ final class JvmOptions {
             // The rows that views read are off heap. A user's own heap size also limits those, as the JVM's default.
             options.add("-XX:MaxDirectMemorySize=" + heapMib * 7 / 4 + "m");
         }
-        options.addAll(getProfile(role).options());
+        options.addAll(listRoleOptions(role));
         if (hasDefaultHeap && overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.addAll(limitYoungGeneration(getProfile(role).maxYoungMib(), heapMib));
         }
@@ -102,7 +122,7 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(COMMON);
         options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
         options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
-        options.addAll(profile.options());
+        options.addAll(listRoleOptions(role));
         // The metadata role needs the optimizing compiler for TLS.
         options.add("-XX:TieredStopAtLevel=4");
         return options;
@@ -127,6 +147,14 @@ final class JvmOptions {
                         "-XX:InitialHeapSize=" + heapMib + "m",
                         "-XX:MaxHeapFreeRatio=100",
                         "-XX:MaxNewSize=" + maxYoungMib + "m");
+    }
+
+    private static List<String> listRoleOptions(Role role) {
+        List<String> options = new ArrayList<>(getProfile(role).options());
+        if (role == Role.WORKER || role == Role.SCANNER || role == Role.GATEWAY) {
+            options.addAll(SHORT_COMPILER_QUEUE);
+        }
+        return options;
     }
 
     private static long computeHeapMib(ClusterSpec cluster, Role role) {
