@@ -82,9 +82,8 @@ record WarmUp(
 
         Map<Member, WorkingSet> workingSets =
                 callPeers(peers, WorkerProtocol.GET_WORKING_SET, true, DESCRIPTION_TIMEOUT);
-        boolean isRestoring = workingSets.values().stream()
-                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted());
-        if (isRestoring) {
+        if (workingSets.values().stream()
+                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted())) {
             cache.restoreViews(
                     recovery,
                     shards,
@@ -115,7 +114,7 @@ record WarmUp(
                 .stream()
                 .mapToInt(Integer::intValue)
                 .sum();
-        if (viewCount >= MIN_COMPILED_VIEW_COUNT && !isRestoring) {
+        if (viewCount >= MIN_COMPILED_VIEW_COUNT) {
             cache.runWithStandbySteps(WarmUp::awaitIdleCompiler);
         }
         LOGGER.info(

@@ -20,6 +20,7 @@ import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.dispatch.WorkerProtocol.BlockPage;
 import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
 import com.sonmar.dispatch.WorkerProtocol.CountRequest;
+import com.sonmar.dispatch.WorkerProtocol.ViewTransfer;
 import com.sonmar.execution.fragment.CacheUse;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -208,7 +209,7 @@ public final class WorkerNode implements RoleService {
                 _ -> CompletableFuture.supplyAsync(node.warmUp::describeWorkingSet, node.threads));
         node.registerWork(
                 WorkerProtocol.SEND_VIEWS,
-                transfer -> CompletableFuture.supplyAsync(() -> node.warmUp.sendViews(transfer), node.threads));
+                transfer -> CompletableFuture.supplyAsync(() -> node.sendViews(transfer), node.threads));
         server.register(WorkerProtocol.GET_STATUS, _ -> CompletableFuture.completedFuture(node.ownership.getStatus()));
         server.register(WorkerProtocol.READ_BLOCKS, node.scans::readBlocks);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
@@ -336,6 +337,11 @@ public final class WorkerNode implements RoleService {
                         .mapToLong(TailView::estimateRowCount)
                         .sum(),
                 threads);
+    }
+
+    /** Workers that start together restore the same saved views, and need all their time for their own loads. */
+    private int sendViews(ViewTransfer transfer) {
+        return ownership.hasBeenWarm() ? warmUp.sendViews(transfer) : 0;
     }
 
     private void runMaintenance() {

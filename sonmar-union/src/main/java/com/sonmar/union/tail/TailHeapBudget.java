@@ -33,8 +33,13 @@ final class TailHeapBudget {
     private final ConcurrentMap<Integer, Semaphore> readers = new ConcurrentHashMap<>();
 
     private final long maxOpenBytes;
-    private final Semaphore decoders =
-            new Semaphore(HeapLimit.scaleCount(HEAP_BYTES_PER_DECODER, 2, Integer.MAX_VALUE), true);
+
+    /** Virtual threads are not preempted, so tails that catch up on all carriers would stall every other request. */
+    private final Semaphore decoders = new Semaphore(
+            HeapLimit.scaleCount(
+                    HEAP_BYTES_PER_DECODER, 2, Math.max(2, Runtime.getRuntime().availableProcessors() / 2)),
+            true);
+
     private final Set<ShardTail> tails =
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
