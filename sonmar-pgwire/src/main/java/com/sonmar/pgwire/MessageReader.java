@@ -21,7 +21,8 @@ final class MessageReader {
     private final InputStream input;
     private final ConnectionCanceler cancellation;
     private final Runnable beforeSocketRead;
-    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private final byte[] smallBuffer = new byte[BUFFER_BYTES];
+    private byte[] buffer = smallBuffer;
     private int position;
     private int limit;
     private int remainingBodyBytes;
@@ -148,11 +149,25 @@ final class MessageReader {
     /** Returns the number of buffered bytes, after blocking until there is one. */
     private int fillBuffer() {
         if (position == limit) {
+            buffer = limit >= BUFFER_BYTES ? selectBuffer() : smallBuffer;
             position = 0;
             limit = 0;
             appendToBuffer();
         }
         return limit - position;
+    }
+
+    /** Each socket read costs a pipeline of writes a cut round, so one read takes all that has arrived. An idle session has the small buffer. */
+    private byte[] selectBuffer() {
+        try {
+            int byteCount = Math.min(input.available(), MessageMemory.MAX_UNRESERVED_BYTES);
+            if (byteCount <= BUFFER_BYTES) {
+                return smallBuffer;
+            }
+            return byteCount <= buffer.length ? buffer : new byte[byteCount];
+        } catch (IOException e) {
+            throw new ConnectionLostException(e);
+        }
     }
 
     private void appendToBuffer() {

@@ -55,9 +55,11 @@ public final class PortalMemory implements AutoCloseable {
 
     /** The JVM stores a text of Latin-1 characters in one byte for each. */
     static long estimateTextBytes(String sql) {
-        return sql.chars().allMatch(character -> character <= 0xff)
-                ? sql.length()
-                : (long) Character.BYTES * sql.length();
+        int characterBits = 0;
+        for (int index = 0; index < sql.length(); index++) {
+            characterBits |= sql.charAt(index);
+        }
+        return characterBits <= 0xff ? sql.length() : (long) Character.BYTES * sql.length();
     }
 
     static boolean hasWaiters() {

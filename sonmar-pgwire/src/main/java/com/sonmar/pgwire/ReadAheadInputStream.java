@@ -46,6 +46,19 @@ final class ReadAheadInputStream extends InputStream {
     }
 
     @Override
+    public int available() throws IOException {
+        // A TLS socket would wait for the read of waitForEnd.
+        if (!lock.tryLock()) {
+            return 0;
+        }
+        try {
+            return pendingBytes.hasRemaining() || hasEnded ? pendingBytes.remaining() : input.available();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
     public int read() throws IOException {
         byte[] target = new byte[1];
         return read(target, 0, 1) < 0 ? END : Byte.toUnsignedInt(target[0]);

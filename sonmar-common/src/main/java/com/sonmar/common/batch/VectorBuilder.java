@@ -16,16 +16,22 @@ public final class VectorBuilder {
     /** A column with more distinct values than this is stored plain. */
     private static final int MAX_DICTIONARY_SIZE = 1024;
 
+    private static final int[] NO_INTS = {};
+    private static final long[] NO_LONGS = {};
+    private static final double[] NO_DOUBLES = {};
+    private static final Object[] NO_OBJECTS = {};
+    private static final byte[] NO_BYTES = {};
+
     private final Representation representation;
 
     /** While it is not null, rows are in {@code indexes}, and not in {@code data} and {@code offsets}. */
     private @Nullable DictionaryBuilder dictionary;
 
-    private int[] indexes = {};
-    private long[] longs = {};
-    private double[] doubles = {};
-    private Object[] objects = {};
-    private byte[] data = {};
+    private int[] indexes = NO_INTS;
+    private long[] longs = NO_LONGS;
+    private double[] doubles = NO_DOUBLES;
+    private Object[] objects = NO_OBJECTS;
+    private byte[] data = NO_BYTES;
     private int[] offsets = {0};
     private boolean @Nullable [] nulls;
     private int capacity;

@@ -48,7 +48,18 @@ public final class Numerics {
 
     /** Returns whether {@code text} is a decimal number with an optional exponent. */
     public static boolean isDecimalSyntax(String text) {
-        return SYNTAX.matcher(text).matches();
+        return isPlainDecimal(text) || SYNTAX.matcher(text).matches();
+    }
+
+    /** Recognizes digits with at most one point after the first, which spares most numbers the regular expression. */
+    private static boolean isPlainDecimal(String text) {
+        int pointIndex = text.indexOf('.', 1);
+        for (int index = 0; index < text.length(); index++) {
+            if (index != pointIndex && (text.charAt(index) < '0' || text.charAt(index) > '9')) {
+                return false;
+            }
+        }
+        return !text.isEmpty();
     }
 
     /** Returns the highest unscaled value of an exact type that is held in longs. */

@@ -1,5 +1,6 @@
 package com.sonmar.functions.resolve;
 
+import com.google.common.base.CharMatcher;
 import com.sonmar.common.collect.MemoizedFunction;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
@@ -25,6 +26,10 @@ public final class FunctionResolver {
     /** A backslash can escape a letter of these words in the text of an array or of JSON. */
     private static final Pattern RELATIVE_TIME =
             Pattern.compile("now|today|tomorrow|yesterday|\\\\", Pattern.CASE_INSENSITIVE);
+
+    /** Each match of {@link #RELATIVE_TIME} has one of these, and an ISO timestamp has none. */
+    private static final CharMatcher RELATIVE_TIME_CHARACTERS =
+            CharMatcher.anyOf("oOyY\\").precomputed();
 
     private static final int CACHED_OVERLOAD_COUNT = 4096;
     private static final Function<OverloadKey, ScalarFunction> OVERLOADS =
@@ -94,8 +99,11 @@ public final class FunctionResolver {
 
     private static boolean canBeRelativeTime(Expression text) {
         return switch (text) {
-            case Expression.Constant(Value value) ->
-                RELATIVE_TIME.matcher(String.valueOf(value.object())).find();
+            case Expression.Constant(Value value) -> {
+                String literal = String.valueOf(value.object());
+                yield RELATIVE_TIME_CHARACTERS.matchesAnyOf(literal)
+                        && RELATIVE_TIME.matcher(literal).find();
+            }
             // No conversion produces such a word unless its operand contains it.
             case Expression.Cast cast -> canBeRelativeTime(cast.operand());
             default -> true;

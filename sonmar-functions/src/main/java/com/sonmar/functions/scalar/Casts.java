@@ -1,5 +1,6 @@
 package com.sonmar.functions.scalar;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -28,9 +29,10 @@ import java.util.Set;
 
 /** The kernels of the conversions that {@link TypeCoercion} allows. */
 public final class Casts {
-    private static final Set<TypeKind> STRING_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UNKNOWN);
+    private static final Set<TypeKind> STRING_KINDS =
+            Sets.immutableEnumSet(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UNKNOWN);
     private static final Set<TypeKind> DATETIME_KINDS =
-            Set.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+            Sets.immutableEnumSet(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     private Casts() {}
 

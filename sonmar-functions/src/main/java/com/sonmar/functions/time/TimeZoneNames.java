@@ -1,11 +1,13 @@
 package com.sonmar.functions.time;
 
+import com.sonmar.common.collect.MemoizedFunction;
 import com.sonmar.common.error.SqlState;
 import java.time.ZoneId;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,9 +31,17 @@ final class TimeZoneNames {
             Pattern.compile("(?:[A-Z]*|<[^>]*>)([+-]?)(\\d{1,2})(?::([0-5]?\\d))?(?::([0-5]?\\d))?( *[A-Z<].*)?");
     private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d{0,6})?");
 
+    private static final int CACHED_SETTING_COUNT = 64;
+    private static final Function<String, SqlTimeZone> SETTINGS =
+            new MemoizedFunction<>(CACHED_SETTING_COUNT, TimeZoneNames::resolveSetting);
+
     private TimeZoneNames() {}
 
     static SqlTimeZone parseSetting(String name) {
+        return SETTINGS.apply(name);
+    }
+
+    private static SqlTimeZone resolveSetting(String name) {
         String key = name.toUpperCase(Locale.ROOT);
         SqlTimeZone zone = FIXED_ZONE_NAMES.contains(key) ? ABBREVIATIONS.get(key) : findIanaZone(key);
         if (zone == null) {

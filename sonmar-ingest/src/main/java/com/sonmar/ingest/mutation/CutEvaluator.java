@@ -86,13 +86,19 @@ public final class CutEvaluator implements AutoCloseable {
     /** Returns whether a plan is a list of rows that do not depend on the cut. */
     public static boolean isConstant(PlanNode plan) {
         return switch (plan) {
-            case PlanNode.Values values ->
-                values.rows().stream().flatMap(List::stream).noneMatch(FunctionResolver::dependsOnStatement);
-            case PlanNode.Project project ->
-                isConstant(project.input())
-                        && project.expressions().stream().noneMatch(FunctionResolver::dependsOnStatement);
+            case PlanNode.Values values -> values.rows().stream().allMatch(CutEvaluator::areConstant);
+            case PlanNode.Project project -> isConstant(project.input()) && areConstant(project.expressions());
             default -> false;
         };
+    }
+
+    private static boolean areConstant(List<Expression> expressions) {
+        for (Expression expression : expressions) {
+            if (!(expression instanceof Expression.Constant) && FunctionResolver.dependsOnStatement(expression)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public Cut getCut() {
