@@ -150,6 +150,7 @@ public final class Coordinator implements AutoCloseable {
             FragmentRunner runner = new CutFragmentRunner(
                     cut,
                     options,
+                    plan instanceof PlanNode.Explain,
                     archive,
                     workers,
                     views,

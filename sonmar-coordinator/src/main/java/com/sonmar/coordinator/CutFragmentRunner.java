@@ -47,12 +47,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
+ * @param isExplained whether the query reports its stages, which should then be those of the views' owners
  * @param tailRowCounts recent estimates by table ID, shared by all queries
  * @param newShapes the placement keys of the views that this query has asked for first. A second request would count as a repetition.
  */
 record CutFragmentRunner(
         PinnedCut cut,
         QueryOptions options,
+        boolean isExplained,
         Archive archive,
         WorkerClient workers,
         ViewRouter views,
@@ -316,6 +318,7 @@ record CutFragmentRunner(
                     tableCut,
                     PrecomputedBounds.rewriteJoins(fragment),
                     cursors,
+                    !isExplained,
                     budget,
                     recordQuery,
                     (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)

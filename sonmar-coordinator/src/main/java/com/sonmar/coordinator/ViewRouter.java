@@ -84,6 +84,7 @@ final class ViewRouter {
             TableCut cut,
             Fragment fragment,
             @Nullable List<ChangeCursor> cursors,
+            boolean hedgesEarly,
             MemoryBudget budget,
             Runnable newPanelListener,
             BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
@@ -106,8 +107,8 @@ final class ViewRouter {
                 fragment.context().nowMicros(),
                 cursors,
                 CacheRequest.Effort.LOAD_ROWS);
-        CacheResult result =
-                cache.refreshView(id.isNew() ? request : request.withoutTemplate(), request, placementKey, budget);
+        CacheResult result = cache.refreshView(
+                id.isNew() ? request : request.withoutTemplate(), request, placementKey, hedgesEarly && cursors == null, budget);
         if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
             return result;
         }

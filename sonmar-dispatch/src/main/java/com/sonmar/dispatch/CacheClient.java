@@ -1,5 +1,6 @@
 package com.sonmar.dispatch;
 
+import com.google.common.base.Ticker;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -7,9 +8,15 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.metadata.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Sends a gateway's refreshes to the owners of their views. A view has an owner in each serving group; the first one
@@ -20,23 +27,45 @@ public final class CacheClient {
     private static final Set<CacheOutcome> SCAN_OUTCOMES =
             Set.of(CacheOutcome.FIRST_EXECUTION, CacheOutcome.TOO_MANY_ROWS);
 
+    private static final Duration COPY_TIMEOUT = Duration.ofMillis(50);
+
     private final WorkerClient workers;
     private final WorkerDirectory directory;
+    private final EarlyHedges earlyHedges;
 
-    private record Route(Member worker, Member standby, Attempt attempt, MemoryBudget budget) {}
+    private record Route(
+            Member worker,
+            Member standby,
+            int placementKey,
+            boolean hedgesEarly,
+            Attempt attempt,
+            MemoryBudget budget) {}
 
     public CacheClient(WorkerClient workers) {
+        this(workers, new EarlyHedges(Ticker.systemTicker()));
+    }
+
+    CacheClient(WorkerClient workers, EarlyHedges earlyHedges) {
+        this.earlyHedges = earlyHedges;
         this.workers = workers;
         directory = workers.getDirectory();
     }
 
     public CacheResult refreshView(CacheRequest.ViewRead request, int placementKey, MemoryBudget budget) {
-        return refreshView(request, request, placementKey, budget);
+        return refreshView(request, request, placementKey, false, budget);
     }
 
-    /** A worker that answers {@link CacheOutcome#UNKNOWN_PANEL} to {@code shortRequest} gets the equivalent {@code request}. */
+    /**
+     * A worker that answers {@link CacheOutcome#UNKNOWN_PANEL} to {@code shortRequest} gets the equivalent {@code request}.
+     *
+     * @param hedgesEarly whether {@link EarlyHedges} apply, whose results count the rows that a standby has read
+     */
     public CacheResult refreshView(
-            CacheRequest.ViewRead shortRequest, CacheRequest.ViewRead request, int placementKey, MemoryBudget budget) {
+            CacheRequest.ViewRead shortRequest,
+            CacheRequest.ViewRead request,
+            int placementKey,
+            boolean hedgesEarly,
+            MemoryBudget budget) {
         for (Attempt attempt = Attempt.FIRST; ; ) {
             List<Member> owners =
                     directory.getAssignment().listViewOwners(placementKey, directory::isAvailable, System.nanoTime());
@@ -45,7 +74,13 @@ public final class CacheClient {
                 for (int index = 0; owners.size() > 1 && index < owners.size(); index++) {
                     worker = owners.get(index);
                     CacheResult result = callOwner(
-                            new Route(worker, owners.get((index + 1) % owners.size()), attempt, budget),
+                            new Route(
+                                    worker,
+                                    owners.get((index + 1) % owners.size()),
+                                    placementKey,
+                                    hedgesEarly,
+                                    attempt,
+                                    budget),
                             shortRequest.withEffort(CacheRequest.Effort.RESIDENT_ROWS),
                             request.withEffort(CacheRequest.Effort.RESIDENT_ROWS));
                     if (index == 0 ? result.getOutcome() != CacheOutcome.COLD : result.hasOutput()) {
@@ -54,7 +89,9 @@ public final class CacheClient {
                 }
                 worker = owners.getFirst();
                 return callOwner(
-                        new Route(worker, owners.get(1 % owners.size()), attempt, budget), shortRequest, request);
+                        new Route(worker, owners.get(1 % owners.size()), placementKey, hedgesEarly, attempt, budget),
+                        shortRequest,
+                        request);
             } catch (SonmarException e) {
                 attempt = workers.prepareRetry(worker, attempt, e);
             }
@@ -73,12 +110,63 @@ public final class CacheClient {
 
     private CacheResult callWithHedge(Route route, CacheRequest.ViewRead request, CacheRequest.ViewRead hedge) {
         WorkerClient.CacheCall call = workers.startCacheCall(route.worker, request, route.attempt);
+        if (route.hedgesEarly
+                && hedge instanceof CacheRequest.PanelRefresh refresh
+                && !route.standby.equals(route.worker)
+                && hedgeEarly(route, call, refresh).orElse(null) instanceof CacheResult copied) {
+            call.abandonResult();
+            return copied;
+        }
         boolean hasSeed = request instanceof CacheRequest.Refresh refresh && refresh.seed() != null;
         return Hedging.runCall(
                 call.getFirstReply(),
                 () -> call.awaitResult(route.budget),
                 () -> !hasSeed && !route.standby.equals(route.worker) && hasSilentMember(route.worker),
                 () -> callStandby(route.worker, route.standby, hedge, route.budget));
+    }
+
+    /** Returns the standby's answer, if {@code call} is late and that comes first. The reader of {@code call} handles an interrupt. */
+    private Optional<CacheResult> hedgeEarly(
+            Route route, WorkerClient.CacheCall call, CacheRequest.PanelRefresh request) {
+        long tableId = request.cut().getDefinition().id();
+        long startNanos = System.nanoTime();
+        CompletableFuture<?> reply = call.getFirstReply()
+                .whenComplete((_, _) -> earlyHedges.recordLatency(tableId, System.nanoTime() - startNanos));
+        if (!(earlyHedges.startCall(tableId, route.placementKey).orElse(null) instanceof Duration delay)
+                || !isPendingAfter(reply, delay)
+                || !earlyHedges.tryStartHedge()) {
+            return Optional.empty();
+        }
+        WorkerClient.CacheCall copy = workers.startCacheCall(
+                route.standby, request.withEffort(CacheRequest.Effort.SMALL_COPY), Attempt.FIRST);
+        if (isPendingAfter(CompletableFuture.anyOf(reply, copy.getFirstReply()), COPY_TIMEOUT) || !copy.isComplete()) {
+            copy.abandonResult();
+            return Optional.empty();
+        }
+        try {
+            CacheResult result = copy.awaitResult(route.budget);
+            if (!result.hasOutput()) {
+                earlyHedges.recordRefusal(route.placementKey);
+            }
+            return Optional.of(result).filter(CacheResult::hasOutput);
+        } catch (SonmarException e) {
+            call.abandonResult();
+            throw e;
+        }
+    }
+
+    /** Returns false at once if the thread is interrupted. */
+    private static boolean isPendingAfter(Future<?> reply, Duration timeout) {
+        try {
+            reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException _) {
+            return false;
+        }
+        return false;
     }
 
     /** A first execution costs more than a refresh, so the standby computes one only if the pause of {@code worker} continues. */

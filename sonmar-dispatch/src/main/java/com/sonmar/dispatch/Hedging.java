@@ -31,7 +31,7 @@ final class Hedging {
             Supplier<R> primary,
             BooleanSupplier needsHedge,
             Supplier<Optional<R>> hedge) {
-        if (!isLate(firstReply)) {
+        if (firstReply.isDone() || !isLate(firstReply)) {
             return primary.get();
         }
         CompletableFuture<R> result = new CompletableFuture<>();

@@ -261,6 +261,21 @@ public final class WorkerClient {
             return firstPage;
         }
 
+        /** Lets the request end, so that its view stays current, unless it needs further calls. */
+        void abandonResult() {
+            var _ = firstPage.whenComplete((page, failure) -> {
+                if (failure != null || page.receipts() == null) {
+                    releaseOutput(location);
+                }
+            });
+        }
+
+        /** Returns whether the first reply has arrived, and has the whole result. */
+        boolean isComplete() {
+            return firstPage.state() == Future.State.SUCCESS
+                    && firstPage.resultNow().receipts() != null;
+        }
+
         CacheResult awaitResult(MemoryBudget budget) {
             ScanOutput output = readPages(location, firstPage, attempt, budget);
             if (output.rows().getSizeInBytes() > MAX_SPILLED_CACHE_RESULT_BYTES

@@ -1,5 +1,6 @@
 package com.sonmar.incremental;
 
+import java.util.function.Function;
 import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -310,6 +311,33 @@ class FragmentCacheTest {
 
         checkRefresh(panel, NOW, tables.getPositions());
         assertThat(outcomes).containsExactly(CacheOutcome.REFRESHED);
+    }
+
+    @Test
+    void standbyAnswersFromACopyAndKeepsItsCheckpoint() {
+        String panel = "SELECT channel, count(store), sum(amount) FROM orders GROUP BY 1";
+        ViewPlan plan = tables.planView(panel, NOW);
+        TableCut checkpointCut = tables.getCut("orders");
+        Function<TableCut, CacheResult> readCopy = cut -> worker.handleRequest(
+                new CacheRequest.Refresh(cut, plan.getFragment(), CacheRequest.Effort.SMALL_COPY, null));
+        assertThat(readCopy.apply(checkpointCut).getOutcome()).isEqualTo(CacheOutcome.COLD);
+        RetractableTable state = plan.createAggregation().createTable();
+        state.applyDelta(tables.scanTable(checkpointCut, plan.createStateFragment()), List.of());
+        worker.handleRequest(new CacheRequest.Checkpoint(
+                checkpointCut, plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+
+        for (int round = 0; round < 3; round++) {
+            writeRandomRows(NOW, 20);
+            tables.checkQuery(panel, NOW, tables.getPositions(), (cut, _) -> {
+                CacheResult result = readCopy.apply(cut);
+                assertThat(result.summary().readRowCount()).isPositive();
+                return result.batches();
+            });
+        }
+
+        CacheResult unchanged = readCopy.apply(checkpointCut);
+        assertThat(unchanged.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+        assertThat(unchanged.summary().readRowCount()).isZero();
     }
 
     /** Otherwise each refresh would scan for another seed, and send it. */

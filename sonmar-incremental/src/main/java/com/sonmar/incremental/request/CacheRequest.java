@@ -63,6 +63,8 @@ public sealed interface CacheRequest {
 
     /** How much a worker does for a {@link Refresh} before it answers {@link CacheOutcome#COLD}. */
     enum Effort {
+        /** Steps a temporary copy of a view that it has, if the state and the step are small. The view stays as it is. */
+        SMALL_COPY,
         /** Refreshes a view that it has, from rows that are resident. */
         EXISTING_VIEW,
         /** Also computes a new view. Missing rows start to load. */

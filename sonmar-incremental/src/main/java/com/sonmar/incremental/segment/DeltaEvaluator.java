@@ -56,7 +56,7 @@ final class DeltaEvaluator {
                 prefetchBeyond(removal.rows().times().unite(request.addedTimes()), input);
             }
         }
-        return miss.map(CacheResult::of).orElseGet(scans::runScans);
+        return miss.map(CacheResult::of).orElseGet(() -> scans.runScans(request.policy().allowsLongScans()));
     }
 
     private Optional<CacheOutcome> recordUse(Input input) {

@@ -22,6 +22,7 @@ final class DeltaScans {
     private static final int SEGMENT_COST = 1000;
 
     private static final int TASK_COST = 1_000_000;
+    private static final int MAX_SHORT_SCAN_COST = 2_000_000;
 
     private final RowScheduler scheduler;
     private final MemoryBudget memory;
@@ -81,7 +82,7 @@ final class DeltaScans {
         }
     }
 
-    CacheResult runScans() {
+    CacheResult runScans(boolean allowsLongScans) {
         List<Supplier<Long>> tasks = new ArrayList<>();
         long cost = 0;
         for (Pass pass : passes) {
@@ -90,6 +91,9 @@ final class DeltaScans {
             for (Scan scan : pass.scans) {
                 cost += scan.cost;
             }
+        }
+        if (cost > MAX_SHORT_SCAN_COST && !allowsLongScans) {
+            return CacheResult.of(CacheOutcome.COLD);
         }
         List<Long> rowCounts = scheduler.runTasks(cost, tasks);
         // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.

@@ -254,13 +254,7 @@ final class IncrementalView {
     RetractableTable getTable(MemoryBudget memory) {
         if (table == null) {
             try (MemoryBudget decoding = memory.createCopyBudget()) {
-                EncodedBatch encoded = BatchCodec.openBatch(ByteSink.wrap(requireNonNull(encodedStates)));
-                long valueBytes = (long) Long.BYTES
-                        * encoded.rowCount()
-                        * encoded.columns().size();
-                // The decoded batch and the table exist together.
-                decoding.createReservation().resize(2 * Math.max(valueBytes, encodedStates.length));
-                table = createTable(version.plan, List.of(encoded.decodeRows()));
+                table = createTable(version.plan, List.of(decodeStates(decoding)));
                 encodedStates = null;
                 recordStateSize(table.getSizeInBytes());
             }
@@ -301,7 +295,16 @@ final class IncrementalView {
     }
 
     private Batch copyStates(MemoryBudget memory) {
-        return getTable(memory).getStates(memory.createReservation()::resize);
+        return table == null ? decodeStates(memory) : table.getStates(memory.createReservation()::resize);
+    }
+
+    /** Reserves the batch and a table of it in {@code memory}. */
+    private Batch decodeStates(MemoryBudget memory) {
+        EncodedBatch encoded = BatchCodec.openBatch(ByteSink.wrap(requireNonNull(encodedStates)));
+        long valueBytes =
+                (long) Long.BYTES * encoded.rowCount() * encoded.columns().size();
+        memory.createReservation().resize(2 * Math.max(valueBytes, encodedStates.length));
+        return encoded.decodeRows();
     }
 
     private void publishState(Version newVersion, long stateBytes) {

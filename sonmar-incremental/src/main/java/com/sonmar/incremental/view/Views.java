@@ -52,6 +52,7 @@ public final class Views {
     private static final int MAX_BACKGROUND_STEP_COUNT = 2;
     private static final int MAX_CONCURRENT_TRANSFER_COUNT = 8;
     private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
+    private static final int MAX_SMALL_COPY_BYTES = 256 << 10;
 
     private final CachePeers peers;
     private final TableSnapshots snapshots;
@@ -139,6 +140,10 @@ public final class Views {
     private CacheResult attemptRefresh(
             ViewKey key, IncrementalView.Version target, CacheRequest.Effort effort, MemoryBudget memory) {
         Optional<IncrementalView> existing = registry.findView(key, target.plan());
+        if (effort == CacheRequest.Effort.SMALL_COPY) {
+            return existing.map(view -> readSmallCopy(view, target, memory))
+                    .orElseGet(() -> CacheResult.of(CacheOutcome.COLD));
+        }
         if (effort == CacheRequest.Effort.EXISTING_VIEW
                 && existing.filter(IncrementalView::hasState).isEmpty()) {
             return CacheResult.of(CacheOutcome.COLD);
@@ -165,6 +170,18 @@ public final class Views {
                 earlySteps.scheduleSteps(view, target, arrivalNanos);
             }
             return result;
+        }
+    }
+
+    private CacheResult readSmallCopy(IncrementalView view, IncrementalView.Version target, MemoryBudget memory) {
+        if (view.getSizeInBytes() - view.getPlanBytes() > MAX_SMALL_COPY_BYTES) {
+            return CacheResult.of(CacheOutcome.COLD);
+        }
+        try (MemoryBudget copyMemory = memory.createCopyBudget()) {
+            return CacheResult.catchFailure(() -> view.copyView(copyMemory)
+                    .map(copy -> stepper.readView(copy, target, LoadPolicy.SHORT_SCAN, memory))
+                    .filter(CacheResult::hasOutput)
+                    .orElseGet(() -> CacheResult.of(CacheOutcome.COLD)));
         }
     }
 

@@ -1,0 +1,91 @@
+package com.sonmar.dispatch;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Decides which refreshes are also sent to their view's standby after a few milliseconds, so that they outrun a garbage collection or
+ * another stall of one worker. They add at most a tenth to the calls, and nothing on a nearly idle gateway. See journal/hedged-calls.md.
+ * Thread-safe.
+ */
+final class EarlyHedges {
+    private static final long MIN_DELAY_NANOS = Duration.ofMillis(6).toNanos();
+    /** Longer stalls are left to {@link Hedging}. */
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final int MEDIANS_PER_DELAY = 3;
+    /** Each latency moves the estimate of the median by this part of it. */
+    private static final int MEDIAN_STEP_DIVISOR = 64;
+
+    private static final int TABLE_SLOT_COUNT = 256;
+    private static final double TOKENS_PER_CALL = 0.1;
+    private static final double LEAKED_TOKENS_PER_NANOSECOND = 10e-9;
+    private static final int MAX_TOKEN_COUNT = 256;
+    private static final int MAX_REFUSED_VIEW_COUNT = 1 << 16;
+    private static final Duration REFUSAL_PERIOD = Duration.ofMinutes(1);
+
+    private final Ticker clock;
+    /** By the hash of a table's ID, because the changes of some tables take longer to read. */
+    private final long[] medianNanos = new long[TABLE_SLOT_COUNT];
+
+    private final Cache<Integer, Boolean> refusedPlacementKeys;
+    private double tokenCount;
+    private long lastCallNanos;
+
+    EarlyHedges(Ticker clock) {
+        this.clock = clock;
+        lastCallNanos = clock.read();
+        refusedPlacementKeys = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .ticker(clock::read)
+                .maximumSize(MAX_REFUSED_VIEW_COUNT)
+                .expireAfterWrite(REFUSAL_PERIOD)
+                .build();
+    }
+
+    /** Counts a call, and returns when it is late, unless it cannot be hedged. */
+    Optional<Duration> startCall(long tableId, int placementKey) {
+        long delayNanos;
+        synchronized (this) {
+            long nowNanos = clock.read();
+            tokenCount = Math.clamp(
+                    tokenCount + TOKENS_PER_CALL - LEAKED_TOKENS_PER_NANOSECOND * (nowNanos - lastCallNanos),
+                    0,
+                    MAX_TOKEN_COUNT);
+            lastCallNanos = nowNanos;
+            delayNanos = Math.max(MIN_DELAY_NANOS, MEDIANS_PER_DELAY * medianNanos[getSlot(tableId)]);
+            if (tokenCount < 1 || delayNanos > MAX_DELAY_NANOS) {
+                return Optional.empty();
+            }
+        }
+        return refusedPlacementKeys.getIfPresent(placementKey) == null
+                ? Optional.of(Duration.ofNanos(delayNanos))
+                : Optional.empty();
+    }
+
+    /** Records how long a view's owner took to reply. */
+    synchronized void recordLatency(long tableId, long latencyNanos) {
+        long median = Math.max(medianNanos[getSlot(tableId)], MIN_DELAY_NANOS / MEDIANS_PER_DELAY);
+        medianNanos[getSlot(tableId)] = median + Long.signum(latencyNanos - median) * median / MEDIAN_STEP_DIVISOR;
+    }
+
+    synchronized boolean tryStartHedge() {
+        boolean hasToken = tokenCount >= 1;
+        if (hasToken) {
+            tokenCount--;
+        }
+        return hasToken;
+    }
+
+    /** Records that the standby lacks the view, or would take long to step it. */
+    void recordRefusal(int placementKey) {
+        refusedPlacementKeys.put(placementKey, true);
+    }
+
+    private static int getSlot(long tableId) {
+        return Math.floorMod(tableId, TABLE_SLOT_COUNT);
+    }
+}
