@@ -21,6 +21,7 @@ import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +32,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Reads log ranges as the rows that they add and remove. A change of a keyed table removes its key's previous version,
@@ -57,15 +57,12 @@ public final class ChangeReader {
     /**
      * The changes of some log ranges. Their rows have the requested columns, and then the shard and the position of their change.
      *
-     * @param tailVersionReader returns the versions that the changes remove from the tails, and is called at most once
-     * @param files those that may have a version that the changes remove
+     * @param rows without the versions that the changes remove from files
+     * @param files those that may have such a version
      * @param versionReader returns the versions that some of {@code files} have, and may wait for the object store
      */
     public record Changes(
-            List<EncodedBatch> added,
-            Supplier<List<EncodedBatch>> tailVersionReader,
-            List<ArchiveFile> files,
-            Function<List<ArchiveFile>, List<EncodedBatch>> versionReader) {}
+            SignedRows rows, List<ArchiveFile> files, Function<List<ArchiveFile>, List<EncodedBatch>> versionReader) {}
 
     /**
      * Reads the tails, and no data file.
@@ -81,23 +78,18 @@ public final class ChangeReader {
                 ranges.stream()
                         .map(range -> new LogRange(range.shard(), coverage.get(range.shard()), range.end()))
                         .toList());
-        List<TailChanges> shards = IntStream.range(0, ranges.size())
-                .mapToObj(
-                        index -> views.get(index).readChanges(ranges.get(index).start(), columns, excessListener))
-                .toList();
-        List<TailChanges> unresolved = shards.stream()
-                .filter(changes -> !changes.getFirstChanges().isEmpty())
-                .toList();
+        SignedRows rows = SignedRows.createEmpty();
+        List<TailChanges> unresolved = new ArrayList<>();
+        for (int index = 0; index < ranges.size(); index++) {
+            TailChanges changes = views.get(index).readChanges(ranges.get(index).start(), columns, excessListener);
+            rows.addAll(changes.getRows());
+            if (!changes.getFirstChanges().isEmpty()) {
+                unresolved.add(changes);
+            }
+        }
         List<ArchiveFile> candidates = unresolved.isEmpty() ? List.of() : planFiles(table, unresolved);
         return new Changes(
-                shards.stream()
-                        .flatMap(changes -> changes.getAddedRows().stream())
-                        .toList(),
-                () -> table.definition().isKeyed()
-                        ? shards.stream()
-                                .flatMap(changes -> changes.readRemovedRows().stream())
-                                .toList()
-                        : List.of(),
+                rows,
                 candidates,
                 files -> versions.readVersions(table.definition(), files, unresolved, columns, excessListener));
     }

@@ -2,8 +2,6 @@ package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
-import com.sonmar.common.batch.EncodedBatch;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -61,11 +59,10 @@ final class ChangeSetReader {
                             columns,
                             byteCount -> source.checkExcessBytes(excessBytes.addAndGet(byteCount)));
             List<ChangeSet.Lookup> lookups = new ArrayList<>();
-            List<Supplier<List<EncodedBatch>>> versionReaders = new ArrayList<>(List.of(changes.tailVersionReader()));
             for (Map.Entry<Integer, List<ArchiveFile>> ageClass :
                     classifyFiles(changes.files()).entrySet()) {
                 if (ageClass.getKey() == 0) {
-                    versionReaders.add(() -> changes.versionReader().apply(ageClass.getValue()));
+                    changes.rows().removed().addAll(changes.versionReader().apply(ageClass.getValue()));
                 } else {
                     lookups.addAll(startLookups(
                             ageClass.getValue(),
@@ -80,12 +77,7 @@ final class ChangeSetReader {
                                                     changes.versionReader().apply(files))))));
                 }
             }
-            List<EncodedBatch> removed =
-                    TaskGroup.mapConcurrently(versionReaders, versionReaders.size(), Supplier::get).stream()
-                            .flatMap(List::stream)
-                            .toList();
-            return createSet(window, columns, new SignedRows(changes.added(), removed))
-                    .withLookups(lookups);
+            return createSet(window, columns, changes.rows()).withLookups(lookups);
         });
     }
 

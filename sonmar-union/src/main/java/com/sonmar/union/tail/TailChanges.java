@@ -15,6 +15,7 @@ import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.LogRange;
+import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,8 +32,7 @@ public final class TailChanges {
     private final LogRange tail;
     private final List<Integer> columns;
     private final LongConsumer excessListener;
-    private final List<TailChunk> chunks;
-    private final List<EncodedBatch> added = new ArrayList<>();
+    private final SignedRows rows = SignedRows.createEmpty();
     private final List<KeyChanges> firstChanges = new ArrayList<>();
     private final List<Vector> leadingKeys = new ArrayList<>();
 
@@ -54,7 +54,6 @@ public final class TailChanges {
         this.excessListener = excessListener;
         this.table = table;
         this.tail = tail;
-        this.chunks = chunks;
         this.columns = columns;
         int index = BinarySearch.findPartitionPoint(
                 0, chunks.size(), chunk -> chunks.get(chunk).getLastPosition() < startPosition);
@@ -68,14 +67,15 @@ public final class TailChanges {
             }
             addRows(chunk, table.isKeyed() ? selectVersions(chunk, changedRows) : changedRows);
         }
+        removePreviousRows(chunks);
     }
 
     public int getShard() {
         return tail.shard();
     }
 
-    public List<EncodedBatch> getAddedRows() {
-        return added;
+    public SignedRows getRows() {
+        return rows;
     }
 
     /** Returns the changes that are their key's first beyond the snapshot, and so may supersede an archived row. */
@@ -105,7 +105,7 @@ public final class TailChanges {
             List<EncodedColumn> encoded = chunk.getScanColumns(columns);
             encoded.add((_, count, _) -> repeatShard(tail.shard(), count));
             encoded.add(chunk.getColumn(TailChunk.POSITION_COLUMN));
-            added.add(new EncodedBatch(encoded, addedRows, addedRows.length));
+            rows.added().add(new EncodedBatch(encoded, addedRows, addedRows.length));
         }
     }
 
@@ -133,8 +133,7 @@ public final class TailChanges {
         }
     }
 
-    /** Returns the tail rows that the changes remove. It is called at most once. */
-    public List<EncodedBatch> readRemovedRows() {
+    private void removePreviousRows(List<TailChunk> chunks) {
         long[] sortedRows = previousRows.build().sorted().toArray();
         RemovedRows removedRows = new RemovedRows(table, columns, tail.shard(), excessListener);
         for (int start = 0; start < sortedRows.length; ) {
@@ -157,7 +156,7 @@ public final class TailChanges {
             }
             start = end;
         }
-        return removedRows.finishBatches();
+        rows.removed().addAll(removedRows.finishBatches());
     }
 
     /** Returns those of {@code candidates} that are visible at some cut. */

@@ -16,6 +16,7 @@ import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.RowRun;
+import com.sonmar.union.SignedRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,11 +80,13 @@ class TailHeapBudgetTest {
                 }
             }
 
-            List<EncodedBatch> removed = tails.get(index)
+            SignedRows changes = tails.get(index)
                     .getView()
                     .readChanges(end - 1, List.of(0, 1), _ -> {})
-                    .readRemovedRows();
-            assertThat(toMap(removed.stream().map(EncodedBatch::decodeRows).toList()))
+                    .getRows();
+            assertThat(toMap(changes.removed().stream()
+                            .map(EncodedBatch::decodeRows)
+                            .toList()))
                     .isEqualTo(expectedRemovals);
             assertThat(tails.stream().mapToLong(ShardTail::getOpenBytes).sum()).isLessThanOrEqualTo(maxOpenBytes);
         }
