@@ -19,7 +19,7 @@ public final class CoordinatorSettings {
             text -> PerUserLimit.parse(text, count -> Integer.toUnsignedLong(Integer.parseUnsignedInt(count))));
     public static final Setting<Duration> MAX_BATCH_DELAY = Setting.ofDuration(
             "query.max-batch-delay",
-            "8ms",
+            "2ms",
             "How long a query on a busy gateway may wait to start together with others, which saves CPU; 0s starts each at once.");
 
     public static final Setting<Long> LARGE_QUERY_SIZE = Setting.ofByteSize(
