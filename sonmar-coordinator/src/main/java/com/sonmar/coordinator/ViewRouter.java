@@ -108,7 +108,11 @@ final class ViewRouter {
                 cursors,
                 CacheRequest.Effort.LOAD_ROWS);
         CacheResult result = cache.refreshView(
-                id.isNew() ? request : request.withoutTemplate(), request, placementKey, hedgesEarly && cursors == null, budget);
+                id.isNew() ? request : request.withoutTemplate(),
+                request,
+                placementKey,
+                hedgesEarly && cursors == null,
+                budget);
         if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
             return result;
         }

@@ -199,7 +199,7 @@ public final class Cubes {
         for (int range = 0; range < times.getRangeCount(); range++) {
             long start = times.getStart(range);
             long end = times.getEnd(range);
-            boolean isPeriod = DiskHistory.isPeriodic(times);
+            boolean isPeriod = times.isPeriodic();
             for (long shift : isPeriod ? List.of(end - start) : List.of(READ_AHEAD_MICROS / 2, READ_AHEAD_MICROS)) {
                 NavigableSet<Long> breakpoints = plan.breakpoints().subSet(start, end).stream()
                         .map(time -> time + shift)

@@ -2,7 +2,6 @@ package com.sonmar.incremental.cube;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.math.LongMath;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.CubeDefinition;
 import com.sonmar.incremental.plan.CubePlan;
@@ -45,11 +44,6 @@ final class DiskHistory {
         this.peers = peers;
     }
 
-    /** Returns whether {@code times} are many periods, such as one hour of each holiday, which jump instead of sliding. */
-    static boolean isPeriodic(TimeRanges times) {
-        return times.getRangeCount() > 2;
-    }
-
     boolean isInUse(TableCut cut) {
         return getShapes(cut).size() >= MIN_SHAPE_COUNT;
     }
@@ -61,7 +55,7 @@ final class DiskHistory {
                 && request.purpose() != CacheRequest.CubePurpose.LOAD_AHEAD
                 && !isInUse(request.cut())
                 && isPanel(request)
-                && !isPeriodic(view.findHistory())
+                && !view.findHistory().isPeriodic()
                 && getShapes(request.cut()).add(plan.cube())
                 && isInUse(request.cut());
     }
@@ -88,7 +82,7 @@ final class DiskHistory {
                         List.of(),
                         isReadAhead ? TimeRanges.NONE : times,
                         null,
-                        isReadAhead ? appendNextPeriods(times) : TimeRanges.NONE,
+                        isReadAhead ? times.unite(times.findNextPeriods()) : TimeRanges.NONE,
                         LoadPolicy.WAITING,
                         Medium.DISK),
                 memory);
@@ -111,14 +105,5 @@ final class DiskHistory {
         return request.purpose() != CacheRequest.CubePurpose.FIRST_EXECUTION
                 || request.liftedColumns().stream()
                         .anyMatch(request.fragment().bounds().ranges()::containsKey);
-    }
-
-    private static TimeRanges appendNextPeriods(TimeRanges times) {
-        TimeRanges.Builder next = new TimeRanges.Builder();
-        for (int range = 0; isPeriodic(times) && range < times.getRangeCount(); range++) {
-            long end = times.getEnd(range);
-            next.addRange(end, LongMath.saturatedAdd(end, LongMath.saturatedSubtract(end, times.getStart(range))));
-        }
-        return times.unite(next.build());
     }
 }

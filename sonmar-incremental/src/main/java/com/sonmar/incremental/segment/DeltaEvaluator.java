@@ -56,7 +56,8 @@ final class DeltaEvaluator {
                 prefetchBeyond(removal.rows().times().unite(request.addedTimes()), input);
             }
         }
-        return miss.map(CacheResult::of).orElseGet(() -> scans.runScans(request.policy().allowsLongScans()));
+        return miss.map(CacheResult::of)
+                .orElseGet(() -> scans.runScans(request.policy().allowsLongScans()));
     }
 
     private Optional<CacheOutcome> recordUse(Input input) {

@@ -60,6 +60,21 @@ public record TimeRanges(long[] boundaries) {
         return count % 2 == 1 && boundaries[count] > max;
     }
 
+    /** Returns whether these are many periods, such as one hour of each holiday, which jump instead of sliding. */
+    public boolean isPeriodic() {
+        return getRangeCount() > 2;
+    }
+
+    /** Returns the periods of the same lengths that follow these, if they are periodic. */
+    public TimeRanges findNextPeriods() {
+        Builder next = new Builder();
+        for (int range = 0; isPeriodic() && range < getRangeCount(); range++) {
+            long end = getEnd(range);
+            next.addRange(end, LongMath.saturatedAdd(end, LongMath.saturatedSubtract(end, getStart(range))));
+        }
+        return next.build();
+    }
+
     public TimeRanges unite(TimeRanges other) {
         return other.isEmpty() ? this : combine(other, (left, right) -> left | right);
     }

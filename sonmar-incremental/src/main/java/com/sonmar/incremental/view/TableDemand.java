@@ -137,6 +137,12 @@ final class TableDemand {
                         == null;
     }
 
+    /** Returns whether no view of the table has recently asked to load {@code times} ahead. */
+    boolean takePreloadTurn(TableDefinition table, TimeRanges times) {
+        TimeRanges minutes = times.alignOutward(Math.max(1, TimeColumn.fromDuration(table, Duration.ofMinutes(1))));
+        return readAheads.asMap().putIfAbsent(new ReadAhead(table.id(), null, minutes), true) == null;
+    }
+
     List<Integer> listVaryingColumns(TableDefinition table) {
         return getFilters(table).listVaryingColumns(table);
     }

@@ -14,8 +14,10 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.LoadPolicy;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.SplitScan;
+import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.summary.SummaryQuery;
 import com.sonmar.incremental.summary.SummaryRead;
 import com.sonmar.incremental.summary.SummaryTimes;
@@ -61,6 +63,34 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         }
         try (MemoryBudget memory = stepper.pool().createBudget()) {
             return readCube(version, purpose, memory);
+        }
+    }
+
+    /** Starts to load the periods that follow those of {@code version}, if views will start from their segments. */
+    CacheResult preloadNextPeriods(IncrementalView.Version version) {
+        TableCut cut = version.cut();
+        TimeRanges next = version.plan().findHistory().findNextPeriods();
+        if (next.isEmpty()
+                || !demand.takePreloadTurn(cut.getDefinition(), next)
+                || ArchivedTimes.planFiles(archive.loadSnapshot(cut.entry()), next)
+                                .estimateRowCount()
+                        >= MIN_CUBE_ROW_COUNT) {
+            return CacheResult.of(CacheOutcome.REFRESHED);
+        }
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            return stepper.peers()
+                    .computeDelta(
+                            new CacheRequest.Delta(
+                                    cut,
+                                    cut.listShards(),
+                                    version.plan().createDeltaFragment(),
+                                    List.of(),
+                                    TimeRanges.NONE,
+                                    null,
+                                    next,
+                                    LoadPolicy.NON_WAITING,
+                                    Medium.MEMORY),
+                            memory);
         }
     }
 

@@ -414,10 +414,15 @@ public final class Views {
         List<Member> standbys = peers.listStandbys(view.getPlacementKey());
         if (view.hasState()
                 && view.getCheckpoints().takeTurn(standbys, view.getSizeInBytes())
-                && (view.findReadAhead().isPresent() || !standbys.isEmpty())) {
+                && (view.findReadAhead().isPresent()
+                        || !standbys.isEmpty()
+                        || view.getVersion().plan().findHistory().isPeriodic())) {
             runInBackground(() -> {
                 if (!standbys.isEmpty()) {
                     sendCheckpoint(view, standbys);
+                }
+                if (view.findReadAhead().isEmpty() && view.getUsage() == IncrementalView.Usage.REFRESHED) {
+                    return starter.preloadNextPeriods(view.getVersion());
                 }
                 return view.findReadAhead()
                         .filter(purpose ->
