@@ -155,6 +155,22 @@ class MaterializedViewTest {
     }
 
     @Test
+    void cellsNeedThePrivilegesAndPoliciesOfTheirTable() throws SQLException {
+        cluster.execute(writeInsert(0, 5000), "CALL sonmar.tier('events')", CREATE_DAILY, "CREATE ROLE reader");
+        waitForBackfill();
+        String query = "SELECT store, count(*) FROM events GROUP BY 1";
+        client.execute("SET ROLE reader");
+        client.assertFails("42501", query);
+
+        cluster.execute(
+                "GRANT SELECT ON events TO reader",
+                "ALTER TABLE events ENABLE ROW LEVEL SECURITY",
+                "CREATE POLICY first_store ON events TO reader USING (store = 1)");
+        assertThat(client.queryRows("EXPLAIN ANALYZE " + query).toString()).contains("a summary");
+        assertThat(client.queryRows(query)).map(List::getFirst).containsExactly("1");
+    }
+
+    @Test
     void killedTieringNodesLeaveRightAnswers() throws SQLException {
         cluster.execute(writeInsert(0, 300_000), "CALL sonmar.tier('events')", CREATE_DAILY);
         for (int crash = 0; crash < 3; crash++) {

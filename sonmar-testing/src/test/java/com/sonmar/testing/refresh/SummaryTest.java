@@ -138,6 +138,7 @@ class SummaryTest {
                 "SELECT date_bin('10 seconds', t, '2000-01-01'), count(*) FROM events WHERE %s GROUP BY 1",
                 "SELECT count(*) FROM events WHERE extract(second FROM t) < 5 AND %s",
                 "SELECT max(t) FROM events WHERE %s",
+                "SELECT approx_count_distinct(kind) FROM events WHERE %s",
                 "SELECT sum(amount / quantity) FROM events WHERE %s",
                 "SELECT sum(quantity * 2) FROM events WHERE %s",
                 "SELECT customer, count(*) FROM events WHERE %s GROUP BY 1")) {
@@ -188,6 +189,10 @@ class SummaryTest {
         checker.checkRefresh(addNewLiteral(query));
         waitForSummary(query);
 
+        cluster.execute("DELETE FROM events WHERE id % 1000 = 7 AND id < 60000");
+        checker.checkRefresh(addNewLiteral(query));
+        waitForSummary(query);
+
         long days = START.until(Instant.now()).toDays() - 1;
         cluster.execute(
                 "ALTER TABLE events SET (retention = '%d days')".formatted(days), "CALL sonmar.expire('events')");
@@ -208,6 +213,11 @@ class SummaryTest {
                 "ALTER TABLE events DROP customer");
         String query = "SELECT swapped, sum(store) FROM events WHERE %s GROUP BY 1";
         assertThat(checker.explainRefresh(addNewLiteral(query))).contains("a summary");
+        checker.checkRefresh(addNewLiteral(query));
+
+        cluster.execute(
+                "ALTER TABLE events ALTER swapped TYPE bigint",
+                "INSERT INTO events (t, swapped) VALUES ('2024-03-10', 5e9)");
         checker.checkRefresh(addNewLiteral(query));
 
         cluster.execute("ALTER TABLE events DROP store", "ALTER TABLE events ADD store integer");

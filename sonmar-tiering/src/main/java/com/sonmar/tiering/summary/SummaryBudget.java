@@ -23,11 +23,11 @@ record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnaps
 
     private static final long RATE_PERIOD_MICROS = 10 * SummaryTimes.MINUTE;
 
-    // A round's CPU time, as SummaryBenchmark measures it.
-    private static final double COLUMN_NANOS = 4;
-    private static final double DIMENSION_NANOS = 5;
-    private static final double MEASURE_NANOS = 3;
-    private static final double STATE_NANOS = 40;
+    // A model of the CPU time of a round, fitted to a profile of SummaryBenchmark.
+    private static final double COLUMN_NANOS = 6;
+    private static final double DIMENSION_NANOS = 7;
+    private static final double MEASURE_NANOS = 4;
+    private static final double STATE_NANOS = 60;
 
     /** Returns the rows that the first step of a backfill of {@code times} reads. */
     ArchivedTimes planFirstStep(TimeRanges times) {

@@ -5,8 +5,10 @@ import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.summary.Summary;
@@ -17,9 +19,11 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.DeclaredSummary;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
@@ -27,12 +31,14 @@ import com.sonmar.tiering.TieringFixture;
 import com.sonmar.tiering.WriterPool;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Runs a table's commits and its {@link SummaryMaintainer} on the calling thread, so that a test decides their order. */
 final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseable {
@@ -126,6 +132,32 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
                 .filter(file -> file.sortRange().min() < firstTime)
                 .toList();
         commitChange(new SnapshotChange.Retention(files, copyRows(files, time -> time < firstTime), firstTime));
+    }
+
+    /** Gives deletion vectors to the files that have rows on the UTC day from {@code dayStart}, for every second one of those rows. */
+    void eraseRows(long dayStart) {
+        IntegerRange day = new IntegerRange(dayStart, dayStart + SummaryTimes.DAY - 1);
+        Map<ArchiveFile, RoaringBitmap> deletedRows = new HashMap<>();
+        for (ArchiveFile file : cluster.listFiles(getCachedHead())) {
+            RoaringBitmap rows = reader.loadDeletedRows(file).clone();
+            for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
+                reader.readRowGroup(table, file, rowGroup, List.of(0)).forEachRemaining(times -> {
+                    for (int row = 0; row < times.batch().rowCount(); row += 2) {
+                        if (times.batch().getColumn(0).getObject(row) instanceof Long time
+                                && time >= day.min()
+                                && time <= day.max()) {
+                            rows.add(times.firstRow() + row);
+                        }
+                    }
+                });
+            }
+            if (!rows.equals(reader.loadDeletedRows(file))) {
+                deletedRows.put(file, rows);
+            }
+        }
+        // An erasure commits only with a transaction, so a round without cells stands for it.
+        SnapshotChange.Tiering round = createRound(List.of());
+        commitChange(new SnapshotChange.Tiering(round.start(), round.end(), List.of(), deletedRows));
     }
 
     void compactRows() {

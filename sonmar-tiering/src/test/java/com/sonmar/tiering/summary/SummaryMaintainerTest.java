@@ -27,6 +27,7 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -99,10 +100,14 @@ class SummaryMaintainerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void backfillIsRefusedIfItsFilesAreReplaced(boolean removesRows) {
-        fixture.beforeCommit =
-                removesRows ? () -> fixture.removeRowsBefore(START + (DAY_COUNT - 1) * DAY) : fixture::compactRows;
+    @ValueSource(strings = {"retention", "erasure", "compaction"})
+    void backfillIsRefusedIfItsFilesAreReplaced(String change) {
+        long lastDay = START + (DAY_COUNT - 1) * DAY;
+        fixture.beforeCommit = switch (change) {
+            case "retention" -> () -> fixture.removeRowsBefore(lastDay);
+            case "erasure" -> () -> fixture.eraseRows(lastDay);
+            default -> fixture::compactRows;
+        };
         assertThat(fixture.getMaintainer().runStep()).isFalse();
         assertThat(fixture.loadIndex().summaries()).isEmpty();
         finishMaintenance();
@@ -119,6 +124,36 @@ class SummaryMaintainerTest {
                         TimeRanges.of(START, START + 2 * DAY).unite(TimeRanges.of(START + 5 * DAY, START + 6 * DAY)));
         checkCells();
         finishMaintenance();
+    }
+
+    @Test
+    void backfillSkipsErasedRows() {
+        fixture.eraseRows(START + 5 * DAY);
+        finishMaintenance();
+    }
+
+    @Test
+    void filesOfPagesAreSortedByTheDimensionAndLoseChangedDays() {
+        finishMaintenance();
+        for (int round = 0; round <= LIMITS.maxOldFileCount(); round++) {
+            fixture.tierRows(drawRows(50, 0, DAY_COUNT));
+        }
+        finishMaintenance();
+        fixture.importRows(drawRows(50, 5, 1));
+        finishMaintenance();
+        Summary.Grain minutes = getSummary().grains().getFirst();
+        TableDefinition cellTable = new CellLayout(
+                        fixture.getCachedHead().definition(), getSummary().definition())
+                .createCellTable();
+        assertThat(fixture.archive.getSummaryStore().loadFiles(minutes.pages()))
+                .isNotEmpty()
+                .allSatisfy(file -> fixture.reader.readLiveRows(
+                        cellTable,
+                        file,
+                        List.of(1),
+                        stores -> assertThat(
+                                        Arrays.copyOf(((LongVector) stores.getColumn(0)).values(), stores.rowCount()))
+                                .isSorted()));
     }
 
     @Test
