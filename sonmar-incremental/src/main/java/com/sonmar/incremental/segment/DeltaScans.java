@@ -24,6 +24,9 @@ final class DeltaScans {
     private static final int TASK_COST = 1_000_000;
     private static final int MAX_SHORT_SCAN_COST = 2_000_000;
 
+    /** The selectivity that is assumed of a scan that has not run. */
+    private static final int ROWS_PER_SELECTED_ROW = 3;
+
     private final RowScheduler scheduler;
     private final MemoryBudget memory;
     private final List<Pass> passes = new ArrayList<>();
@@ -37,7 +40,8 @@ final class DeltaScans {
             @Nullable CellPass cells,
             List<Scan> scans) {}
 
-    private record CellPass(RollupPlan plan, FragmentExecutor executor) {}
+    /** {@code isEdge} says whether its partitions are those at a window's moving bound. */
+    private record CellPass(long tableId, boolean isEdge, RollupPlan plan, FragmentExecutor executor) {}
 
     private record Scan(
             SegmentRead read, int[] rowRanges, @Nullable SegmentRollup rollup, long cost) {}
@@ -71,7 +75,7 @@ final class DeltaScans {
             }
             if (!scans.isEmpty()) {
                 CellPass cells = hasRollup && rollupPlan.get() instanceof RollupPlan cellPlan
-                        ? new CellPass(
+                        ? new CellPass(tableId, isInverted,
                                 cellPlan,
                                 new FragmentExecutor(cellPlan.stages(), cellPlan.output(), fragment.context(), memory))
                         : null;
@@ -116,7 +120,7 @@ final class DeltaScans {
                         instanceof SegmentRollup rollup) {
             long cost = rollup.hasMeasures(plan.measures())
                     ? (long) rollup.estimateCellCount() * plan.cellCost()
-                    : segment.rowCount();
+                    : rowCount;
             return new Scan(read, rowRanges, rollup, SEGMENT_COST + cost);
         }
         return new Scan(read, rowRanges, null, SEGMENT_COST + rowCount);
@@ -128,27 +132,32 @@ final class DeltaScans {
         WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.executor.borrowSink(sink -> {
             SegmentScanner scanner = new SegmentScanner(pass.columns, pass.plan, scheduler.getIndexes(), buffers, sink);
             for (Scan scan : scans) {
-                int cellCount = scanCells(pass, scan, buffers.pool());
-                if (cellCount == 0) {
+                if (scan.rollup != null && pass.cells != null) {
+                    rowCount[0] += scanCellsOrRows(pass.cells, scan.rollup, scan, scanner, buffers.pool());
+                } else {
                     scanner.scanRows(scan.read, scan.rowRanges);
                 }
-                rowCount[0] += cellCount;
             }
             rowCount[0] += scanner.finishScan();
         })));
         return rowCount[0];
     }
 
-    /** Returns 0 if the rows must be scanned instead. */
-    private int scanCells(Pass pass, Scan scan, ArrayPool pool) {
-        if (scan.rollup == null || pass.cells == null) {
-            return 0;
-        }
-        SegmentRollup rollup = scan.rollup;
-        RollupPlan plan = pass.cells.plan;
-        scheduler.getRollups().computeMeasures(scan.read.segment(), rollup, plan, pool);
+    /** Returns the number of cells. It decides late, so that requests that were planned together share the measures that they make pay. */
+    private int scanCellsOrRows(
+            CellPass cells, SegmentRollup rollup, Scan scan, SegmentScanner scanner, ArrayPool pool) {
+        SegmentRollups rollups = scheduler.getRollups();
+        Segment segment = scan.read.segment();
+        boolean isEdge = cells.isEdge || SegmentRollups.isChangeSet(segment);
         int[] cellCount = {0};
-        pass.cells.executor.borrowSink(sink -> cellCount[0] = rollup.scanCells(scan.read.segment(), plan, sink));
+        if (rollups.prepareMeasures(cells.tableId, segment, rollup, cells.plan, isEdge, pool)) {
+            cells.executor.borrowSink(sink -> cellCount[0] = rollup.scanCells(segment, cells.plan, sink));
+        }
+        int rowCount = RowRanges.countRows(scan.rowRanges);
+        long selectedCount = cellCount[0] == 0
+                ? scanner.scanRows(scan.read, scan.rowRanges)
+                : rowCount / ROWS_PER_SELECTED_ROW;
+        rollups.recordRead(cells.tableId, segment, rollup, cells.plan, rowCount, selectedCount);
         return cellCount[0];
     }
 

@@ -44,11 +44,21 @@ record RollupPlan(
         int cellCost,
         List<Stage> stages,
         FragmentOutput output) {
-    private static final int INTEGER_STATE_COST = 3;
-    private static final int ENCODED_STATE_COST = 24;
+    /** The kinds of states, with {@link RollupPlan#cellCost} and {@link SegmentRollup.Measure#buildCost}. */
+    private enum StateKind {
+        INTEGERS(3, 1.5),
+        ENCODED(24, 2),
+        /** It counts up to some hundred distinct values. */
+        VALUE_COUNTS(400, 4);
 
-    /** Such a state counts up to some hundred distinct values. */
-    private static final int COUNTING_STATE_COST = 400;
+        private final int cellCost;
+        private final double buildCost;
+
+        StateKind(int cellCost, double buildCost) {
+            this.cellCost = cellCost;
+            this.buildCost = buildCost;
+        }
+    }
 
     /** Returns null if cells cannot answer {@code fragment}, whose scan has the store's {@code columns}. */
     static @Nullable RollupPlan create(Fragment fragment, List<Integer> columns) {
@@ -98,7 +108,7 @@ record RollupPlan(
             output.groupKeys().forEach(key -> addDimensions(key, origins.getLast()));
             int cellCost = 0;
             for (AggregateCall call : output.aggregates()) {
-                cellCost = Math.max(cellCost, estimateCellCost(call));
+                cellCost = Math.max(cellCost, classifyState(call).cellCost);
                 call.arguments().forEach(this::checkMeasureInput);
                 checkMeasureInput(Objects.requireNonNullElse(call.filter(), Expressions.TRUE));
             }
@@ -112,7 +122,7 @@ record RollupPlan(
                                     column -> columns.get(origins.getLast().get(column))))
                     .stream()
                     .map(call ->
-                            new SegmentRollup.Measure(call, fragment.context().timeZone()))
+                            new SegmentRollup.Measure(call, fragment.context().timeZone(), classifyState(call).buildCost))
                     .toList();
             List<DataType> stateTypes = output.aggregates().stream()
                     .flatMap(call -> StateRollup.getStateTypes(call).stream())
@@ -173,19 +183,19 @@ record RollupPlan(
                     .anyMatch(column -> origins.getLast().get(column) == origin);
         }
 
-        private int estimateCellCost(AggregateCall call) {
+        private StateKind classifyState(AggregateCall call) {
             return switch (AggregateFunction.forCall(call)) {
                 case COUNT, SUM, AVG, COUNTED_SUM, COUNTED_VARIANCE, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
                     StateRollup.getStateTypes(call).stream().allMatch(DataType.BIGINT::equals)
-                            ? INTEGER_STATE_COST
-                            : ENCODED_STATE_COST;
+                            ? StateKind.INTEGERS
+                            : StateKind.ENCODED;
                 case COUNTED_MIN, COUNTED_MAX, COUNTED_PERCENTILE -> {
                     isSupported &= call.type().getRepresentation() != Representation.BYTES;
-                    yield COUNTING_STATE_COST;
+                    yield StateKind.VALUE_COUNTS;
                 }
                 default -> {
                     isSupported = false;
-                    yield 0;
+                    yield StateKind.VALUE_COUNTS;
                 }
             };
         }

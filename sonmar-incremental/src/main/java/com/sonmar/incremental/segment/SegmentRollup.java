@@ -33,14 +33,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment's rows, aggregated by some packed columns that have few values. A cell is a combination of those values that occurs. Each
- * measure is computed once the views that could have used it have read more rows than computing it does. It does not refer to its segment,
- * so that both can be collected. Thread-safe.
+ * A segment's rows, aggregated by some packed columns that have few values. A cell is a combination of those values that occurs. Measures
+ * are added on demand. It does not refer to its segment, so that both can be collected. Thread-safe.
  */
 final class SegmentRollup {
-    /** Computing a measure costs about as much as a view's scan of this many times the segment's rows. */
-    private static final double BUILD_COST = 1.5;
-
     private static final int ENTRY_BYTES = 256;
 
     private final List<Dimension> dimensions;
@@ -48,8 +44,12 @@ final class SegmentRollup {
     private final Map<Measure, MeasureStates> statesByMeasure = new ConcurrentHashMap<>();
     private volatile @Nullable Cells cells;
 
-    /** An aggregate of the store's columns. */
-    record Measure(AggregateCall call, String timeZone) {}
+    /**
+     * An aggregate of the store's columns.
+     *
+     * @param buildCost computing it for one row costs about as much as a view's aggregation of this many
+     */
+    record Measure(AggregateCall call, String timeZone, double buildCost) {}
 
     /** The packed values of {@code column}, which is at {@code columnIndex} in the segment, are {@code min} and the next ones. */
     record Dimension(int column, int columnIndex, long min, int valueCount) {
@@ -73,7 +73,8 @@ final class SegmentRollup {
     private record Cells(BitSet occurrences, int count, List<List<byte[]>> values) {}
 
     private static final class MeasureStates {
-        private final AtomicLong scannedRowCount = new AtomicLong();
+        /** The cost of the scans that it has replaced, or would have. */
+        private final AtomicLong benefit = new AtomicLong();
 
         /** An encoded batch for each block of cells. Empty if the measure fails on some row. */
         private volatile @Nullable List<byte[]> blocks;
@@ -102,30 +103,23 @@ final class SegmentRollup {
     }
 
     boolean hasMeasures(List<Measure> measures) {
-        for (Measure measure : measures) {
-            if (!(statesByMeasure.get(measure) instanceof MeasureStates states) || states.blocks == null) {
-                return false;
-            }
-        }
-        return true;
+        return measures.stream().allMatch(this::hasMeasure);
     }
 
-    /** Counts a scan of {@code scannedRowCount} rows that {@code measures} would replace, and returns whether to compute them instead. */
-    boolean recordScan(Segment segment, List<Measure> measures, int scannedRowCount) {
-        boolean isProfitable = true;
-        for (Measure measure : measures) {
-            MeasureStates states = statesByMeasure.computeIfAbsent(measure, _ -> new MeasureStates());
-            isProfitable &= states.blocks != null
-                    || states.scannedRowCount.addAndGet(scannedRowCount) >= BUILD_COST * segment.rowCount();
-        }
-        return isProfitable;
+    boolean hasMeasure(Measure measure) {
+        return statesByMeasure.get(measure) instanceof MeasureStates states && states.blocks != null;
     }
 
-    /** Computes those of {@code measures} that are missing, after {@link #recordScan}. Concurrent callers wait and do not repeat that. */
+    /** Adds {@code scanCost} to the cost of the scans that {@code measure} has replaced or would have, and returns the sum. */
+    long addBenefit(Measure measure, long scanCost) {
+        return getStates(measure).benefit.addAndGet(scanCost);
+    }
+
+    /** Computes those of {@code measures} that are missing. Concurrent callers wait and do not repeat that. */
     synchronized void computeMeasures(Segment segment, List<Measure> measures, ArrayPool pool) {
         List<Measure> missing = measures.stream()
                 .distinct()
-                .filter(measure -> getStates(measure).blocks == null)
+                .filter(measure -> !hasMeasure(measure))
                 .toList();
         if (missing.isEmpty()) {
             return;
@@ -282,7 +276,7 @@ final class SegmentRollup {
     }
 
     private MeasureStates getStates(Measure measure) {
-        return requireNonNull(statesByMeasure.get(measure));
+        return statesByMeasure.computeIfAbsent(measure, _ -> new MeasureStates());
     }
 
     private int findDimension(int column) {

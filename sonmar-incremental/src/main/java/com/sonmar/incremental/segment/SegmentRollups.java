@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.collect.Transforms;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -38,6 +39,10 @@ final class SegmentRollups {
     /** Filtering this many cells costs as much as aggregating a row. */
     private static final int FILTERED_CELLS_PER_ROW = 2;
 
+    private static final int TESTED_ROWS_PER_ROW = 4;
+    private static final Duration PROFIT_PERIOD = Duration.ofSeconds(10);
+    private static final int MAX_PROFITABLE_COUNT = 4096;
+
     private static final int MAX_CODE_COUNT = 1 << 17;
     private static final int MAX_UNNEEDED_VALUE_COUNT = 64;
     private static final int MAX_ROLLUP_COUNT = 24;
@@ -54,7 +59,16 @@ final class SegmentRollups {
     private final Cache<TableColumn, LongAdder> dimensionDemands =
             CacheBuilder.newBuilder().expireAfterWrite(DEMAND_PERIOD).build();
 
+    private final Cache<MeasureClass, Boolean> profitableMeasures = CacheBuilder.newBuilder()
+            .expireAfterWrite(PROFIT_PERIOD)
+            .maximumSize(MAX_PROFITABLE_COUNT)
+            .build();
+
     private record TableColumn(long tableId, int column) {}
+
+    /** A measure of similar segments. Small ones are merged before many views have read them, so the size is a part of it. */
+    private record MeasureClass(
+            long tableId, boolean isChangeSet, int minRowCount, List<Integer> dimensions, SegmentRollup.Measure measure) {}
 
     /** The eviction order is LRU, since a frequency filter would not admit the newest segments, which are read next. */
     SegmentRollups(long maxBytes) {
@@ -75,10 +89,7 @@ final class SegmentRollups {
         return plan;
     }
 
-    /**
-     * Returns the rollup that replaces a scan of {@code scannedRowCount} rows of the whole {@code segment}, or null if the scan is cheaper
-     * so far. The rollup may need {@link #computeMeasures} first.
-     */
+    /** Returns the rollup that can replace a scan of {@code scannedRowCount} rows of the whole {@code segment}. It may lack measures. */
     @Nullable
     SegmentRollup chooseRollup(long tableId, Segment segment, RollupPlan plan, int scannedRowCount) {
         if (!plan.hasOneGranule(segment)) {
@@ -95,19 +106,62 @@ final class SegmentRollups {
             }
         }
         best = best == null ? addRollup(tableId, segment, plan) : best;
-        return best != null
-                        && (!best.hasCells() || best.estimateCellCount() <= maxCellCount)
-                        && best.recordScan(segment, plan.measures(), scannedRowCount)
-                ? best
-                : null;
+        return best != null && (!best.hasCells() || best.estimateCellCount() <= maxCellCount) ? best : null;
     }
 
-    void computeMeasures(Segment segment, SegmentRollup rollup, RollupPlan plan, ArrayPool pool) {
-        if (!rollup.hasMeasures(plan.measures())) {
-            rollup.computeMeasures(segment, plan.measures(), pool);
-            // This weighs the entry again.
-            selectCache(segment).asMap().computeIfPresent(segment, (_, rollups) -> new ArrayList<>(rollups));
+    /**
+     * Computes the missing measures of {@code plan} if they pay, and returns whether {@code rollup} has all. A measure pays once the scans
+     * that it would have replaced have cost as much as computing it.
+     *
+     * @param isEdge whether the views that have just read similar segments will read this one too, so that a measure that paid there pays here
+     */
+    boolean prepareMeasures(
+            long tableId, Segment segment, SegmentRollup rollup, RollupPlan plan, boolean isEdge, ArrayPool pool) {
+        if (rollup.hasMeasures(plan.measures())) {
+            return true;
         }
+        for (SegmentRollup.Measure measure : plan.measures()) {
+            if (!rollup.hasMeasure(measure)
+                    && rollup.addBenefit(measure, 0) < computeBuildCost(segment, measure)
+                    && !(isEdge && profitableMeasures.getIfPresent(classify(tableId, segment, rollup, measure)) != null)) {
+                return false;
+            }
+        }
+        rollup.computeMeasures(segment, plan.measures(), pool);
+        // This weighs the entry again.
+        selectCache(segment).asMap().computeIfPresent(segment, (_, rollups) -> new ArrayList<>(rollups));
+        return true;
+    }
+
+    /** Records a read that has tested {@code scannedRowCount} rows and aggregated {@code selectedRowCount}, or would have without cells. */
+    void recordRead(
+            long tableId,
+            Segment segment,
+            SegmentRollup rollup,
+            RollupPlan plan,
+            long scannedRowCount,
+            long selectedRowCount) {
+        long scanCost = scannedRowCount / TESTED_ROWS_PER_ROW + selectedRowCount;
+        for (SegmentRollup.Measure measure : plan.measures()) {
+            long missingCost = computeBuildCost(segment, measure) - rollup.addBenefit(measure, scanCost);
+            if (missingCost <= 0 && missingCost + scanCost > 0) {
+                profitableMeasures.put(classify(tableId, segment, rollup, measure), true);
+            }
+        }
+    }
+
+    private static long computeBuildCost(Segment segment, SegmentRollup.Measure measure) {
+        return (long) (measure.buildCost() * segment.rowCount());
+    }
+
+    private static MeasureClass classify(
+            long tableId, Segment segment, SegmentRollup rollup, SegmentRollup.Measure measure) {
+        return new MeasureClass(
+                tableId,
+                isChangeSet(segment),
+                Integer.highestOneBit(segment.rowCount()),
+                Transforms.mapList(rollup.getDimensions(), SegmentRollup.Dimension::column),
+                measure);
     }
 
     /** Returns the rollup with the dimensions that {@code plan} would choose, which may exist, or null if they have too many values. */
@@ -175,7 +229,11 @@ final class SegmentRollups {
     }
 
     private Cache<Segment, List<SegmentRollup>> selectCache(Segment segment) {
-        return segment.layout().columns().contains(SegmentLayout.POSITION) ? changeRollups : partitionRollups;
+        return isChangeSet(segment) ? changeRollups : partitionRollups;
+    }
+
+    static boolean isChangeSet(Segment segment) {
+        return segment.layout().columns().contains(SegmentLayout.POSITION);
     }
 
     private static Cache<Segment, List<SegmentRollup>> createCache(long maxBytes, Duration idleTimeout) {

@@ -58,8 +58,9 @@ final class SegmentScanner {
         coalescer = new RowCoalescer(columns.size(), buffers.coalescedRows, consumer);
     }
 
-    /** {@code rowRanges} has the start and the end of each range to read. */
-    void scanRows(SegmentRead read, int[] rowRanges) {
+    /** {@code rowRanges} has the start and the end of each range to read. Returns the number of rows that pass. */
+    long scanRows(SegmentRead read, int[] rowRanges) {
+        long previousRowCount = rowCount;
         Segment segment = read.segment();
         int[] columnIndexes = new int[columns.size()];
         boolean isPacked = true;
@@ -97,6 +98,7 @@ final class SegmentScanner {
                 emitRows(segment, columnIndexes, block, rows, isPacked);
             }
         }
+        return rowCount - previousRowCount;
     }
 
     /** Passes on the remaining rows, and returns the number of all that the consumer has received. */

@@ -9,6 +9,7 @@ import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheResult;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,7 +96,7 @@ class SegmentRollupsTest extends StoreFixture {
     }
 
     private long countRepeatedReads(String sql) {
-        countReads(sql);
+        IntStream.range(0, 4).forEach(_ -> countReads(sql));
         return countReads(sql);
     }
 
