@@ -51,22 +51,26 @@ final class AggregateCollector implements OutputCollector {
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final @Nullable Projection inputStates;
+    private final UnaryOperator<Batch> stateConversion;
     private final MemoryBudget budget;
     private final Deque<Sink> sinks = new ConcurrentLinkedDeque<>();
     private final @Nullable Consumer<Batch> earlyOutput;
     private @Nullable SpillingGroupTable sharedTable;
     private volatile boolean hasFlushed;
 
-    /** @param inputStates unless null, turns the input into partial states, which are merged */
+    /** @param merged unless null, says which partial states the input has, which are merged */
     AggregateCollector(
             FragmentOutput.PartialAggregate output,
-            @Nullable Projection inputStates,
+            FragmentOutput.@Nullable MergedStates merged,
             EvaluationContext context,
             MemoryBudget budget,
             @Nullable Consumer<Batch> earlyOutput) {
         this.earlyOutput = earlyOutput;
         this.output = output;
-        this.inputStates = inputStates;
+        inputStates = merged == null ? null : new Projection(merged.states(), context);
+        stateConversion = merged != null && merged.hasStoredForm()
+                ? StoredStates.createConversion(output)
+                : UnaryOperator.identity();
         this.budget = budget;
         aggregator = new PartialAggregator(output.groupKeys(), output.aggregates(), context);
     }
@@ -76,8 +80,7 @@ final class AggregateCollector implements OutputCollector {
         Sink sink = new Sink();
         sinks.add(sink);
         if (inputStates instanceof Projection projection) {
-            UnaryOperator<Batch> conversion = StoredStates.createConversion(output);
-            return batch -> projection.evaluate(batch, states -> sink.mergeStates(conversion.apply(states)));
+            return batch -> projection.evaluate(batch, states -> sink.mergeStates(stateConversion.apply(states)));
         }
         return batch -> Batches.splitWideDictionaries(batch, sink::addRows);
     }

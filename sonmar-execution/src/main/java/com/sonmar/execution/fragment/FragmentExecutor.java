@@ -4,7 +4,6 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.join.BroadcastJoin;
@@ -103,8 +102,7 @@ public final class FragmentExecutor {
             case FragmentOutput.PartialAggregate aggregate ->
                 new AggregateCollector(aggregate, null, context, budget, earlyOutput);
             case FragmentOutput.MergedStates merged ->
-                new AggregateCollector(
-                        merged.aggregation(), new Projection(merged.states(), context), context, budget, earlyOutput);
+                new AggregateCollector(merged.aggregation(), merged, context, budget, earlyOutput);
         };
     }
 

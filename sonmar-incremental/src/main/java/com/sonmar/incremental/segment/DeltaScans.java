@@ -75,7 +75,9 @@ final class DeltaScans {
             }
             if (!scans.isEmpty()) {
                 CellPass cells = hasRollup && rollupPlan.get() instanceof RollupPlan cellPlan
-                        ? new CellPass(tableId, isInverted,
+                        ? new CellPass(
+                                tableId,
+                                isInverted,
                                 cellPlan,
                                 new FragmentExecutor(cellPlan.stages(), cellPlan.output(), fragment.context(), memory))
                         : null;
@@ -154,9 +156,8 @@ final class DeltaScans {
             cells.executor.borrowSink(sink -> cellCount[0] = rollup.scanCells(segment, cells.plan, sink));
         }
         int rowCount = RowRanges.countRows(scan.rowRanges);
-        long selectedCount = cellCount[0] == 0
-                ? scanner.scanRows(scan.read, scan.rowRanges)
-                : rowCount / ROWS_PER_SELECTED_ROW;
+        long selectedCount =
+                cellCount[0] == 0 ? scanner.scanRows(scan.read, scan.rowRanges) : rowCount / ROWS_PER_SELECTED_ROW;
         rollups.recordRead(cells.tableId, segment, rollup, cells.plan, rowCount, selectedCount);
         return cellCount[0];
     }

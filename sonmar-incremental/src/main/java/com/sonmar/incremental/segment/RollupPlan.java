@@ -121,8 +121,8 @@ record RollupPlan(
                                     input,
                                     column -> columns.get(origins.getLast().get(column))))
                     .stream()
-                    .map(call ->
-                            new SegmentRollup.Measure(call, fragment.context().timeZone(), classifyState(call).buildCost))
+                    .map(call -> new SegmentRollup.Measure(
+                            call, fragment.context().timeZone(), classifyState(call).buildCost))
                     .toList();
             List<DataType> stateTypes = output.aggregates().stream()
                     .flatMap(call -> StateRollup.getStateTypes(call).stream())
@@ -248,7 +248,7 @@ record RollupPlan(
             for (int index = 0; index < stateTypes.size(); index++) {
                 states.add(new Expression.ColumnReference(retained.size() + index, stateTypes.get(index)));
             }
-            return new FragmentOutput.MergedStates(states, output);
+            return new FragmentOutput.MergedStates(states, output, false);
         }
     }
 }

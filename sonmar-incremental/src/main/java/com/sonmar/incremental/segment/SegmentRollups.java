@@ -1,6 +1,5 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.collect.Transforms;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -8,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.Lists;
 import com.sonmar.execution.fragment.Fragment;
 import java.time.Duration;
@@ -68,7 +68,11 @@ final class SegmentRollups {
 
     /** A measure of similar segments. Small ones are merged before many views have read them, so the size is a part of it. */
     private record MeasureClass(
-            long tableId, boolean isChangeSet, int minRowCount, List<Integer> dimensions, SegmentRollup.Measure measure) {}
+            long tableId,
+            boolean isChangeSet,
+            int minRowCount,
+            List<Integer> dimensions,
+            SegmentRollup.Measure measure) {}
 
     /** The eviction order is LRU, since a frequency filter would not admit the newest segments, which are read next. */
     SegmentRollups(long maxBytes) {
@@ -123,7 +127,8 @@ final class SegmentRollups {
         for (SegmentRollup.Measure measure : plan.measures()) {
             if (!rollup.hasMeasure(measure)
                     && rollup.addBenefit(measure, 0) < computeBuildCost(segment, measure)
-                    && !(isEdge && profitableMeasures.getIfPresent(classify(tableId, segment, rollup, measure)) != null)) {
+                    && !(isEdge
+                            && profitableMeasures.getIfPresent(classify(tableId, segment, rollup, measure)) != null)) {
                 return false;
             }
         }

@@ -182,7 +182,8 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
                 stages,
                 new FragmentOutput.MergedStates(
                         Plans.rewriteAll(plan.outputs(), remap),
-                        (FragmentOutput.PartialAggregate) query.fragment().output()));
+                        (FragmentOutput.PartialAggregate) query.fragment().output(),
+                        true));
     }
 
     private static List<Split> toSplits(Collection<ArchiveFile> files) {
