@@ -13,6 +13,10 @@ The binder asks its lookup for a `ReadAccess` for each table and view. The plan 
 | One plan for each shape and user | 4,000 managers with 20 panels need 80,000 plans, several times the cache. |
 | One for each shape and list of `ReadAccess` values | Chosen. `current_user` is a parameter, so all managers under one policy share a plan. |
 
+A hit in the plan cache for a one-table panel took 0.55 to 0.76 µs of CPU time with a lookup that checks nothing, 0.68 to 1.48 µs as `sonmar`, and 0.98 to 1.52 µs as a user with a grant.
+That includes the search path; these are the last five of seven alternating rounds of 300,000 calls, on a 32-core Xeon with a load average of 77. The check of the plan's scans, which it replaces, is not in the first figure.
+A named prepared statement pays it only when the catalog changes.
+
 Everything below the planner is keyed by a plan with its constants, which include the policy. No cache of results, views or summaries had to change.
 
 A denied column is a marker in a projection, and the plan is refused if a marker survives column pruning. That covers stars, whole rows, `USING` and windows without a check in each

@@ -30,6 +30,8 @@ import com.sonmar.gateway.session.QueryStatisticsTable;
 import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.gateway.session.TemporarySchemaCleaner;
+import com.sonmar.gateway.session.TemporarySchemas;
 import com.sonmar.gateway.system.ClusterTables;
 import com.sonmar.gateway.system.KafkaMonitoring;
 import com.sonmar.gateway.system.StorageTables;
@@ -68,6 +70,7 @@ public final class GatewayNode implements RoleService {
     private final ReadinessProbe readinessProbe;
     private final PgwireServer sqlServer;
     private final @Nullable AuditTableWriter auditWriter;
+    private final TemporarySchemaCleaner schemaCleaner;
     private final Duration drainTimeout;
     private volatile long drainStartNanos;
 
@@ -122,6 +125,7 @@ public final class GatewayNode implements RoleService {
                 new LoadShedder(settings.get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(settings.get(GatewaySettings.SLOW_QUERY_TIME)),
                 auditLog,
+                new TemporarySchemas(context.self().incarnation()),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,
@@ -140,6 +144,7 @@ public final class GatewayNode implements RoleService {
                 describeCluster(settings));
 
         auditWriter = auditLog.isEnabled() ? new AuditTableWriter(services, auditTableName) : null;
+        schemaCleaner = new TemporarySchemaCleaner(services, metadata.getMembership());
         systemTables.register(QueryTable.createTable(services));
         systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), services));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
@@ -198,7 +203,8 @@ public final class GatewayNode implements RoleService {
                 coordinator;
                 writeService;
                 sourceRunner;
-                auditWriter) {
+                auditWriter;
+                schemaCleaner) {
             sqlServer.close();
         }
     }

@@ -82,10 +82,19 @@ public sealed interface CatalogObject {
 
     /** A schema, whose ID is the key of its grants. The schema {@code public} is not stored. */
     record Schema(long id, String name, long ownerId) implements CatalogObject {
-        /** The key of the grants on the database, which allow creating schemas. */
+        /** The key of the grants on the database, which allow creating schemas and temporary relations. */
         public static final long DATABASE_ID = -2;
 
         public static final Schema PUBLIC = new Schema(0, "public", Account.ADMIN_ID);
+
+        /** The name by which statements refer to their session's temporary schema. */
+        public static final String TEMPORARY_ALIAS = "pg_temp";
+
+        public static final String TEMPORARY_PREFIX = "pg_temp_";
+
+        public boolean isTemporary() {
+            return name.startsWith(TEMPORARY_PREFIX);
+        }
     }
 
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */

@@ -12,7 +12,9 @@ public enum Privilege {
     /** Creating relations in a schema. */
     CREATE,
     /** Naming the relations of a schema. */
-    USAGE;
+    USAGE,
+    /** Creating temporary tables and views. */
+    TEMPORARY;
 
     public static final Set<Privilege> OF_RELATION = Set.of(READ, WRITE, ADMIN);
     public static final Set<Privilege> OF_SCHEMA = Set.of(CREATE, USAGE);

@@ -5,9 +5,7 @@ import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.functions.scalar.Identifiers;
-import com.sonmar.gateway.http.RequestClient;
 import com.sonmar.gateway.security.Roles;
-import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.ingest.WriteCommand;
@@ -18,8 +16,6 @@ import com.sonmar.metadata.Catalog;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,12 +74,8 @@ public final class AuditTableWriter implements AutoCloseable {
 
     private TableDefinition getOrCreateTable() {
         if (readFreshCatalog().findTable(tableName).isEmpty()) {
-            try (GatewaySession session = new GatewaySession(services, User.ADMIN, Map.of(), new RequestClient())) {
-                session.parse("CREATE TABLE IF NOT EXISTS " + Identifiers.quoteIdentifier(tableName) + COLUMNS)
-                        .getFirst()
-                        .execute(List.of());
-                session.commitWriteGroup();
-            }
+            GatewaySession.executeAsAdmin(
+                    services, "CREATE TABLE IF NOT EXISTS " + Identifiers.quoteIdentifier(tableName) + COLUMNS);
         }
         Catalog catalog = readFreshCatalog();
         TableDefinition table = catalog.getTable(tableName).definition();

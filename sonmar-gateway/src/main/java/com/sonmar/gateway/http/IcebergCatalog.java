@@ -116,7 +116,9 @@ public record IcebergCatalog(
     }
 
     private static Schema getSchema(Catalog catalog, String name) {
-        return catalog.findSchema(name).orElseThrow(() -> toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", name));
+        return catalog.findSchema(name)
+                .filter(schema -> !schema.isTemporary())
+                .orElseThrow(() -> toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", name));
     }
 
     private void putNamespaces(ArrayNode namespaces, String query) {
@@ -124,8 +126,8 @@ public record IcebergCatalog(
         if (parent.find()) {
             getSchema(readFreshCatalog(), parent.group(1));
         } else {
-            readFreshCatalog()
-                    .getSchemas()
+            readFreshCatalog().getSchemas().stream()
+                    .filter(schema -> !schema.isTemporary())
                     .forEach(schema -> namespaces.addArray().add(schema.name()));
         }
     }

@@ -218,6 +218,7 @@ final class AccessRows {
             case ADMIN -> "Dxt";
             case CREATE -> "C";
             case USAGE -> "U";
+            case TEMPORARY -> "T";
         };
     }
 

@@ -11,6 +11,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TypeOids;
+import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.Roles;
 import com.sonmar.sql.statement.CatalogMap;
@@ -75,12 +76,15 @@ final class CatalogMapBuilder {
                                 ObjectIds.forUser(grant.user().id()) + "/"
                                         + grant.relation().oid(),
                                 String.join(",", grant.privileges())));
-            case SEARCH_PATH ->
+            case SEARCH_PATH -> {
+                SearchPath path = snapshot.context().getSearchPath();
                 putEntry(
                         "names",
-                        snapshot.context().getSearchPath().schemaNames().stream()
+                        path.schemaNames().stream()
                                 .filter(snapshot.mapSchemaOids()::containsKey)
                                 .collect(Collectors.joining("\n")));
+                putEntry("temporary", path.temporaryName());
+            }
             case MEMBERSHIPS -> snapshot.listPermissions().forEach(this::putMemberships);
             case SCHEMA_PRIVILEGES -> snapshot.listPermissions().forEach(this::putSchemaPrivileges);
             case COLUMN_PRIVILEGES -> {
@@ -138,7 +142,10 @@ final class CatalogMapBuilder {
     }
 
     private void putSchemaPrivileges(Permissions permissions) {
-        putEntry(permissions.user().name() + "/database", permissions.canCreateSchemas());
+        putEntry(
+                permissions.user().name() + "/database",
+                "connect" + (permissions.hasDatabasePrivilege(Privilege.CREATE) ? "|create" : "")
+                        + (permissions.hasDatabasePrivilege(Privilege.TEMPORARY) ? "|temp" : ""));
         snapshot.mapSchemaOids()
                 .forEach((name, oid) -> putEntry(
                         permissions.user().name() + "/" + oid,

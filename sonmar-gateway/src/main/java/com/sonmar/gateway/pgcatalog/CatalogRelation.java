@@ -4,6 +4,7 @@ import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.google.common.base.Splitter;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -84,6 +85,10 @@ record CatalogRelation(
 
     boolean isTable() {
         return table != null;
+    }
+
+    boolean isTemporary() {
+        return schema.startsWith(Schema.TEMPORARY_PREFIX);
     }
 
     boolean isMaterializedView() {

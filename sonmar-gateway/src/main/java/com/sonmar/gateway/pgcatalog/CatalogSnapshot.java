@@ -31,8 +31,11 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
 
     private static final int MAX_CONCURRENT_READS = 16;
 
+    /** It omits the temporary relations of other sessions. */
     Stream<CatalogRelation> streamRelations() {
-        return CatalogRelation.listRelations(context.getCatalog(), systemTables).stream();
+        String temporaryName = context.getSearchPath().temporaryName();
+        return CatalogRelation.listRelations(context.getCatalog(), systemTables).stream()
+                .filter(relation -> !relation.isTemporary() || relation.schema().equals(temporaryName));
     }
 
     Stream<CatalogRelation> streamTables() {
@@ -130,7 +133,7 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
                     case READ -> Stream.of("SELECT");
                     case WRITE -> Stream.of("INSERT", "UPDATE", "DELETE");
                     case ADMIN -> Stream.of("TRUNCATE");
-                    case CREATE, USAGE -> Stream.<String>empty();
+                    case CREATE, USAGE, TEMPORARY -> Stream.<String>empty();
                 })
                 .toList();
     }

@@ -25,7 +25,9 @@ final class InformationSchemaRows {
     static Stream<CatalogRow> listTables(CatalogSnapshot snapshot) {
         return snapshot.streamRelations()
                 .map(relation -> createRow(relation)
-                        .set("table_type", relation.isTable() ? "BASE TABLE" : "VIEW")
+                        .set(
+                                "table_type",
+                                relation.isTemporary() ? "LOCAL TEMPORARY" : relation.isTable() ? "BASE TABLE" : "VIEW")
                         .set("is_insertable_into", toYesOrNo(relation.isTable()))
                         .set("is_typed", "NO"));
     }

@@ -191,7 +191,7 @@ final class RelationRows {
                 .set("relnamespace", relation.schemaOid())
                 .set("relowner", ObjectIds.forUser(relation.access().ownerId()))
                 .set("reltuples", -1)
-                .set("relpersistence", "p")
+                .set("relpersistence", relation.isTemporary() ? "t" : "p")
                 .set("relnatts", columnCount)
                 .set("relispopulated", true);
     }

@@ -80,6 +80,7 @@ final class CatalogDraft {
 
     void applyEdit(CatalogEdit edit) {
         SourceCatalog.checkEdit(catalog, edit);
+        TemporaryRelations.checkDependencies(edit, catalog);
         edits.add(edit);
         catalog = catalog.withEdits(getNextVersion(), getNextVersion(), List.of(edit));
     }

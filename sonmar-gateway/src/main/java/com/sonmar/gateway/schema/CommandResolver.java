@@ -1,5 +1,7 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.statement.AccountStatement;
@@ -63,7 +65,7 @@ public record CommandResolver(SearchPath searchPath, Catalog catalog, String tim
     /** Unless {@code allowsMissingSchema}, it throws SQLSTATE 3F000 for a name in an unknown schema. */
     public String resolveName(String encodedName, boolean allowsMissingSchema) {
         RelationName name = RelationName.decode(encodedName);
-        if (name.schema() != null && !allowsMissingSchema) {
+        if (name.schema() != null && !allowsMissingSchema && !name.schema().equals(Schema.TEMPORARY_ALIAS)) {
             catalog.getSchema(name.schema());
         }
         return searchPath.resolveName(name, catalog);
@@ -82,9 +84,13 @@ public record CommandResolver(SearchPath searchPath, Catalog catalog, String tim
             return action;
         }
         SearchPath ownSchema =
-                new SearchPath(List.of(catalog.getSchemaOf(storedName).name()));
-        return new SchemaCommand.RenameRelation(
-                ownSchema.resolveNewName(RelationName.decode(rename.newName()), catalog));
+                new SearchPath(List.of(catalog.getSchemaOf(storedName).name()), searchPath.temporaryName());
+        String newName = ownSchema.resolveNewName(RelationName.decode(rename.newName()), catalog);
+        if (searchPath.isTemporaryRelation(newName) != searchPath.isTemporaryRelation(storedName)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "cannot move relation \"%s\" into or out of a temporary schema", storedName);
+        }
+        return new SchemaCommand.RenameRelation(newName);
     }
 
     private SchemaCommand.CreateView resolveView(SchemaCommand.CreateView view) {

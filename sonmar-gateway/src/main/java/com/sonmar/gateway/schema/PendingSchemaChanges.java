@@ -95,17 +95,22 @@ public final class PendingSchemaChanges {
         }
         if (preview == null || !preview.base().equals(base)) {
             checkNoConcurrentChange(base);
-            // A new view's ID is its version, which must not be the reserved ID of a new table.
-            long version = steps.stream()
-                    .mapToLong(step -> step.change() instanceof SchemaChange.CreateTable create
-                            ? create.table().id()
-                            : 0)
-                    .reduce(base.getVersion(), Math::max);
-            CatalogDraft draft = CatalogDraft.createPreview(base.withEdits(version, version, List.of()), systemTables);
-            steps.forEach(step -> applyChange(step.change(), step.author(), draft, cut.getCut()::positions, _ -> {}));
-            preview = new Preview(base, draft.getCatalog());
+            preview = new Preview(base, replaySteps(cut, 0));
         }
         return preview.catalog();
+    }
+
+    /** A new object's ID is its version, which must not be the reserved ID of a new table: that of a step, or {@code nextTableId}. */
+    private Catalog replaySteps(PinnedCut cut, long nextTableId) {
+        Catalog base = cut.getCatalog();
+        long version = steps.stream()
+                .mapToLong(step -> step.change() instanceof SchemaChange.CreateTable create
+                        ? create.table().id()
+                        : 0)
+                .reduce(Math.max(base.getVersion(), nextTableId), Math::max);
+        CatalogDraft draft = CatalogDraft.createPreview(base.withEdits(version, version, List.of()), systemTables);
+        steps.forEach(step -> applyChange(step.change(), step.author(), draft, cut.getCut()::positions, _ -> {}));
+        return draft.getCatalog();
     }
 
     /**
@@ -121,6 +126,9 @@ public final class PendingSchemaChanges {
             WriteTransaction writes,
             Consumer<String> notices) {
         Catalog previous = getCatalog(cut);
+        if (change instanceof SchemaChange.CreateTable(TableDefinition table, boolean _) && table.id() != 0) {
+            previous = replaySteps(cut, table.id());
+        }
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
         applyChange(change, author, draft, cut.getCut()::positions, notices);
         List<Long> editedIds =
@@ -367,6 +375,7 @@ public final class PendingSchemaChanges {
             Consumer<String> notices) {
         User user = author.user();
         draft.setSearchPath(author.searchPath());
+        TemporaryRelations.prepareSchema(change, author, draft);
         Permissions permissions = new Permissions(user, draft.getCatalog());
         SchemaEditor editor = new SchemaEditor(draft, endPositions, notices);
         int editCount = draft.getEdits().size();

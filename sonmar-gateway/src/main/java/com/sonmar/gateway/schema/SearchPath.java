@@ -12,9 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
-/** The schemas in which a session looks for an unqualified name, in order. Some may not exist. */
-public record SearchPath(List<String> schemaNames) {
-    public static final SearchPath DEFAULT = new SearchPath(List.of(Schema.PUBLIC.name()));
+/**
+ * The schemas in which a session looks for an unqualified name, in order. Some may not exist.
+ *
+ * @param temporaryName that of the session's temporary schema, which is searched first unless {@code schemaNames} has its alias
+ */
+public record SearchPath(List<String> schemaNames, String temporaryName) {
+    public static final SearchPath DEFAULT = new SearchPath(List.of(Schema.PUBLIC.name()), Schema.TEMPORARY_ALIAS);
 
     private static final String ITEM = "\"((?:[^\"]|\"\")*+)\"|([^\",\\s]++)";
     private static final Pattern ITEM_PATTERN = Pattern.compile(ITEM);
@@ -28,30 +32,40 @@ public record SearchPath(List<String> schemaNames) {
     }
 
     /** Returns the path that the setting's {@code value} means to a role. It omits the schemas on which that lacks USAGE. */
-    public static SearchPath parseValue(String value, Permissions permissions) {
+    public static SearchPath parseValue(String value, String temporaryName, Permissions permissions) {
         if (value.equals(Schema.PUBLIC.name())) {
-            return DEFAULT;
+            return new SearchPath(DEFAULT.schemaNames, temporaryName);
         }
-        return new SearchPath(ITEM_PATTERN
-                .matcher(value)
-                .results()
-                .map(item ->
-                        item.group(1) != null ? item.group(1).replace("\"\"", "\"") : Ascii.toLowerCase(item.group(2)))
-                .map(name -> name.equals("$user") ? permissions.user().getCurrentName() : name)
-                .filter(name -> !name.equals("sonmar"))
-                .filter(name -> permissions
-                        .catalog()
-                        .findSchema(name)
-                        .map(schema -> permissions.hasSchemaPrivilege(schema, Privilege.USAGE))
-                        .orElse(true))
-                .distinct()
-                .toList());
+        return new SearchPath(
+                ITEM_PATTERN
+                        .matcher(value)
+                        .results()
+                        .map(item -> item.group(1) != null
+                                ? item.group(1).replace("\"\"", "\"")
+                                : Ascii.toLowerCase(item.group(2)))
+                        .map(name -> name.equals("$user") ? permissions.user().getCurrentName() : name)
+                        .filter(name -> !name.equals("sonmar") && !name.startsWith(Schema.TEMPORARY_PREFIX))
+                        .filter(name -> permissions
+                                .catalog()
+                                .findSchema(name)
+                                .map(schema -> permissions.hasSchemaPrivilege(schema, Privilege.USAGE))
+                                .orElse(true))
+                        .distinct()
+                        .toList(),
+                temporaryName);
     }
 
     /** Returns the stored name of the relation that {@code name} denotes, or else a name that no relation has. */
     public String resolveName(RelationName name, Catalog catalog) {
+        if (name.schema() == null
+                && catalog.findSchema(temporaryName).isPresent()
+                && !schemaNames.contains(Schema.TEMPORARY_ALIAS)
+                && catalog.hasRelation(temporaryName + "." + name.name())) {
+            return temporaryName + "." + name.name();
+        }
         String missingName = null;
-        for (String schema : name.schema() == null ? schemaNames : List.of(name.schema())) {
+        for (String written : name.schema() == null ? schemaNames : List.of(name.schema())) {
+            String schema = resolveSchemaName(written);
             if (catalog.findSchema(schema).isPresent()) {
                 String storedName = new RelationName(schema, name.name()).toStoredName();
                 if (catalog.hasRelation(storedName)) {
@@ -70,18 +84,34 @@ public record SearchPath(List<String> schemaNames) {
 
     /** Returns the stored name that a new relation {@code name} gets. */
     public String resolveNewName(RelationName name, Catalog catalog) {
-        Schema schema = name.schema() != null
-                ? catalog.getSchema(name.schema())
-                : schemaNames.stream()
-                        .flatMap(candidate -> catalog.findSchema(candidate).stream())
-                        .findFirst()
-                        .orElseThrow(() ->
-                                SqlState.INVALID_SCHEMA_NAME.toException("no schema has been selected to create in"));
-        String storedName = new RelationName(schema.name(), name.name()).toStoredName();
-        if (!catalog.getSchemaOf(storedName).equals(schema)) {
+        String schemaName = resolveSchemaName(
+                name.schema() != null
+                        ? name.schema()
+                        : schemaNames.stream()
+                                .filter(candidate -> candidate.equals(Schema.TEMPORARY_ALIAS)
+                                        || catalog.findSchema(candidate).isPresent())
+                                .findFirst()
+                                .orElseThrow(() -> SqlState.INVALID_SCHEMA_NAME.toException(
+                                        "no schema has been selected to create in")));
+        String storedName = new RelationName(schemaName, name.name()).toStoredName();
+        if (!schemaName.equals(temporaryName)
+                && (!catalog.getSchemaOf(storedName).equals(catalog.getSchema(schemaName))
+                        || (storedName.startsWith(Schema.TEMPORARY_PREFIX) && storedName.contains(".")))) {
             throw SqlState.INVALID_NAME.toException(
                     "the name \"%s\" in schema public cannot start with a schema's name and a period", storedName);
         }
         return storedName;
+    }
+
+    public boolean isTemporaryRelation(String storedName) {
+        return storedName.startsWith(temporaryName + ".");
+    }
+
+    private String resolveSchemaName(String name) {
+        if (name.startsWith(Schema.TEMPORARY_PREFIX) && !name.equals(temporaryName)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "cannot access the temporary schema %s of another session", name);
+        }
+        return name.equals(Schema.TEMPORARY_ALIAS) ? temporaryName : name;
     }
 }

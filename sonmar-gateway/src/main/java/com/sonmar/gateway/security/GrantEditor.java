@@ -60,7 +60,7 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                             && (grant.schemaId() == null || grant.schemaId() == schema.id()))
                     .map(DefaultGrant::privilege)
                     .collect(Collectors.toSet());
-            if (!privileges.isEmpty()) {
+            if (!privileges.isEmpty() && !schema.isTemporary()) {
                 AccountDraft grantee = draft.editAccount(account);
                 removeStaleGrants(grantee);
                 AccountDraft.changeSet(grantee.grants, relationId, true, privileges);

@@ -52,11 +52,7 @@ record OwnerEditor(AccessDraft draft) {
     private Account resolveSchemaOwner(String name) {
         Permissions permissions = draft.getPermissions();
         Account owner = permissions.resolveRole(name);
-        if (!permissions.canCreateSchemas()) {
-            throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
-                    "permission denied for database sonmar: user \"%s\" lacks the CREATE privilege",
-                    permissions.user().getCurrentName());
-        }
+        permissions.checkDatabasePrivilege(Privilege.CREATE);
         permissions.checkMember(owner);
         return owner;
     }

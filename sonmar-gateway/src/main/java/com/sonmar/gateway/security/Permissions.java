@@ -71,14 +71,22 @@ public record Permissions(User user, Catalog catalog) {
         return ownsRelation(relationId) || hasGrant(relationId, privilege);
     }
 
+    /** A temporary schema needs no privilege, since only its session can name it. */
     public boolean hasSchemaPrivilege(Schema schema, Privilege privilege) {
-        return (schema.id() == Schema.PUBLIC.id() && privilege == Privilege.USAGE)
+        return schema.isTemporary()
+                || (schema.id() == Schema.PUBLIC.id() && privilege == Privilege.USAGE)
                 || hasRightsOf(schema.ownerId())
                 || hasGrant(schema.id(), privilege);
     }
 
-    public boolean canCreateSchemas() {
-        return isSuperuser() || hasGrant(Schema.DATABASE_ID, Privilege.CREATE);
+    public boolean hasDatabasePrivilege(Privilege privilege) {
+        return isSuperuser() || hasGrant(Schema.DATABASE_ID, privilege);
+    }
+
+    public void checkDatabasePrivilege(Privilege privilege) {
+        if (!hasDatabasePrivilege(privilege)) {
+            throw createPrivilegeError("database sonmar", privilege);
+        }
     }
 
     /** Returns the IDs of the columns of a table or view that the role may read, or null if it may read all. */

@@ -73,9 +73,10 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
     }
 
     private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {
-        return rights.hasSchemaPrivilege(
-                rights.catalog()
-                        .getSchemaOf(definitions.findRelationName(relationId).orElse("")),
-                Privilege.USAGE);
+        Catalog latest = rights.catalog();
+        String name = latest.findRelationName(relationId)
+                .or(() -> definitions.findRelationName(relationId))
+                .orElse("");
+        return rights.hasSchemaPrivilege(latest.getSchemaOf(name), Privilege.USAGE);
     }
 }

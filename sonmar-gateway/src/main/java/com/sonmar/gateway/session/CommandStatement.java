@@ -200,17 +200,32 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
         return complete("DEALLOCATE", () -> statements.removeStatement(name));
     }
 
-    /** A session has no sequences or temporary tables, and its plans are checked on each use. */
+    /** A session has no sequences, and its plans are checked on each use. */
     private void discardState(Command.DiscardTarget target) {
+        if (target == Command.DiscardTarget.ALL || target == Command.DiscardTarget.TEMP) {
+            discardTemporaryRelations(target);
+        }
         if (target == Command.DiscardTarget.ALL) {
-            if (session.getTransaction().isInBlock()) {
-                throw SqlState.ACTIVE_SQL_TRANSACTION.toException("DISCARD ALL cannot run inside a transaction block");
-            }
             session.getTransaction().getCursors().closeAll();
             session.getVariables().resetAll();
             session.getVariables().setValue(SessionVariable.ROLE, null);
             session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
             session.getClient().getPreparedStatements().removeAll();
+        }
+    }
+
+    /** No rollback restores them, so a transaction with other statements may do this only if there are none. */
+    private void discardTemporaryRelations(Command.DiscardTarget target) {
+        boolean isInBlock = session.getTransaction().isInBlock();
+        if (!isInBlock && !session.hasWriteGroup()) {
+            session.getTemporarySchema().releaseSchema();
+        } else if ((isInBlock && target == Command.DiscardTarget.ALL)
+                || session.getPermissions()
+                        .catalog()
+                        .findSchema(session.getTemporarySchema().getName())
+                        .isPresent()) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
+                    "DISCARD %s cannot run inside a transaction block", target);
         }
     }
 

@@ -11,6 +11,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.http.RequestClient;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
@@ -49,6 +50,7 @@ public final class GatewaySession implements Session {
     private final SessionCuts cuts;
     private final Transaction transaction;
     private final SessionAudit audit;
+    private final TemporarySchemas.Handle temporarySchema;
     private final LoadShedder.Ticket loadTicket;
     private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
     private Runnable connectionRelease = () -> {};
@@ -67,9 +69,18 @@ public final class GatewaySession implements Session {
                 services.clusterSettings(), account.profile().settings(), settings);
         variables.setIdentity(user.name(), account.superuser());
         cuts = new SessionCuts(services.cutResolver());
+        temporarySchema = services.temporarySchemas().new Handle();
         audit = new SessionAudit(
                 services.auditLog(), this::getUser, () -> getClient().getLoggedProcessId());
         transaction = new Transaction(services, variables, cuts, audit);
+    }
+
+    /** Runs and commits one DDL statement as the built-in user. */
+    public static void executeAsAdmin(SessionServices services, String sql) {
+        try (GatewaySession session = new GatewaySession(services, User.ADMIN, Map.of(), new RequestClient())) {
+            session.parse(sql).getFirst().execute(List.of());
+            session.commitWriteGroup();
+        }
     }
 
     public static SessionFactory createFactory(SessionServices services) {
@@ -317,6 +328,7 @@ public final class GatewaySession implements Session {
         loadTicket.endQuery();
         transaction.rollBack();
         transaction.getCursors().closeAll();
+        temporarySchema.releaseSchema();
     }
 
     SessionServices getServices() {
@@ -360,7 +372,16 @@ public final class GatewaySession implements Session {
     }
 
     SearchPath getSearchPath() {
-        return SearchPath.parseValue(variables.getValue(SessionVariable.SEARCH_PATH), getPermissions());
+        return getSearchPath(getPermissions());
+    }
+
+    SearchPath getSearchPath(Permissions permissions) {
+        return SearchPath.parseValue(
+                variables.getValue(SessionVariable.SEARCH_PATH), temporarySchema.getName(), permissions);
+    }
+
+    TemporarySchemas.Handle getTemporarySchema() {
+        return temporarySchema;
     }
 
     SessionAudit getAudit() {

@@ -56,7 +56,7 @@ final class PlannedStatement implements SessionStatement {
     private record CachedPlan(
             Catalog catalog,
             Reader reader,
-            String searchPath,
+            SearchPath searchPath,
             @Nullable String literalTimeZone,
             BoundStatement bound) {}
 
@@ -286,15 +286,16 @@ final class PlannedStatement implements SessionStatement {
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = createContext(cut).catalog();
         Reader reader = createReader(catalog, cut);
+        SearchPath searchPath = session.getSearchPath(reader.permissions());
         String literalTimeZone = findLiteralTimeZone();
         if (cachedPlan == null
                 || !cachedPlan.reader().equals(reader)
-                || !cachedPlan.searchPath().equals(getSearchPathValue())
+                || !cachedPlan.searchPath().equals(searchPath)
                 || !cachedPlan.catalog().equals(catalog)
                 || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
             try {
-                cachedPlan = new CachedPlan(
-                        catalog, reader, getSearchPathValue(), literalTimeZone, planForReader(catalog, reader));
+                cachedPlan =
+                        new CachedPlan(catalog, reader, searchPath, literalTimeZone, planForReader(catalog, reader));
             } catch (SqlException e) {
                 // This plan is not cached, since it holds only for the current idempotency key.
                 return checkPrivileges(
@@ -307,10 +308,6 @@ final class PlannedStatement implements SessionStatement {
             }
         }
         return checkPrivileges(reader, cachedPlan.bound());
-    }
-
-    private String getSearchPathValue() {
-        return session.getVariables().getValue(SessionVariable.SEARCH_PATH);
     }
 
     private @Nullable String findLiteralTimeZone() {
@@ -334,10 +331,7 @@ final class PlannedStatement implements SessionStatement {
 
     private BoundStatement planForReader(Catalog catalog, Reader reader) {
         TableLookup tables = new CatalogLookup(
-                catalog,
-                session.getServices().systemTables(),
-                SearchPath.parseValue(getSearchPathValue(), reader.permissions()),
-                reader);
+                catalog, session.getServices().systemTables(), session.getSearchPath(reader.permissions()), reader);
         return session.getServices().planner().plan(statement, tables, parameterTypes, findLiteralTimeZone());
     }
 

@@ -7,6 +7,7 @@ import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.CommandResolver;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.gateway.schema.TemporaryRelations;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.Client;
@@ -42,7 +43,7 @@ record SchemaStatements(GatewaySession session) {
         Catalog catalog =
                 transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
         boolean exists = catalog.hasRelation(table.name());
-        if (!exists) {
+        if (!session.getSearchPath().isTemporaryRelation(table.name())) {
             session.getPermissions().checkSchemaPrivilege(catalog.getSchemaOf(table.name()), Privilege.CREATE);
         }
         // A reservation costs a catalog version, and only later statements and rows need it.
@@ -99,6 +100,10 @@ record SchemaStatements(GatewaySession session) {
         Transaction transaction = session.getTransaction();
         Catalog catalog =
                 transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut());
+        if (TemporaryRelations.isCreatedBy(change, session.getSearchPath())) {
+            session.getClient().checkKeepsSession("a temporary relation");
+            session.getTemporarySchema().markUsed();
+        }
         try {
             transaction.addSchemaChange(
                     tag,

@@ -27,6 +27,7 @@ public record SessionServices(
         LoadShedder loadShedder,
         QueryLog queryLog,
         AuditLog auditLog,
+        TemporarySchemas temporarySchemas,
         CutResolver cutResolver,
         QueryRunner queryRunner,
         WriteService writeService,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -66,7 +67,9 @@ record WriteStatements(GatewaySession session) {
                 .getSchemaChanges()
                 .getCatalog(session.getCuts().getSharedCut())
                 .findTable(tableName);
-        if (entry.isEmpty()) {
+        if (entry.isEmpty()
+                || !session.getPermissions()
+                        .hasPrivilege(entry.get().definition().id(), Privilege.WRITE)) {
             return "CREATE TABLE AS";
         }
         TableDefinition table = entry.get().definition();

@@ -39,6 +39,7 @@ class GatewaySessionTest {
                     new LoadShedder(Duration.ofSeconds(1), Ticker.systemTicker()),
                     new QueryLog(Duration.ofMinutes(1)),
                     AuditLog.DISABLED,
+                    new TemporarySchemas(0),
                     resolver,
                     this::runQuery,
                     null,

@@ -24,6 +24,7 @@ import com.sonmar.gateway.session.QueryAdmission;
 import com.sonmar.gateway.session.QueryLog;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.gateway.session.TemporarySchemas;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.kafka.SourceCatalog;
@@ -87,6 +88,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new LoadShedder(context.settings().get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(context.settings().get(GatewaySettings.SLOW_QUERY_TIME)),
                 AuditLog.DISABLED,
+                new TemporarySchemas(0),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,

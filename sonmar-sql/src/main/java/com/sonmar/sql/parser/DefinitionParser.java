@@ -1,7 +1,10 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.DataType;
+import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
@@ -32,10 +35,11 @@ final class DefinitionParser {
         this.queries = queries;
     }
 
-    StatementNode parseCreateTable() {
+    StatementNode parseCreateTable(boolean isTemporary) {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
-        String name = parseRelationName();
+        String name = parseNewName(isTemporary);
         if (tokens.isAt("as")
+                || tokens.isAt("on")
                 || tokens.isAt("with")
                 || (tokens.isAt("(")
                         && (tokens.peek(2).matches(",") || tokens.peek(2).matches(")")))) {
@@ -49,6 +53,7 @@ final class DefinitionParser {
         } while (tokens.accept(","));
         tokens.expect(")");
         List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
+        skipCommitAction();
         refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
         return new CreateTableNode(name, ifNotExists, columns, primaryKey, options);
     }
@@ -56,6 +61,7 @@ final class DefinitionParser {
     private StatementNode parseCreateTableAs(String name, boolean ifNotExists) {
         List<Identifier> columnNames = tokens.parseOptionalIdentifierList();
         List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
+        skipCommitAction();
         tokens.expect("as");
         QueryNode query = queries.parseQuery(queries.parseCommonTables());
         boolean withData = tokens.acceptSequence("with", "data") || !tokens.acceptSequence("with", "no", "data");
@@ -73,6 +79,30 @@ final class DefinitionParser {
     /** Returns an encoded {@link RelationName}. */
     String parseRelationName() {
         return queries.parseTableName().toRelationName().encode();
+    }
+
+    boolean acceptTemporary() {
+        return tokens.acceptAny("temp", "temporary")
+                || tokens.acceptSequence("local", "temp")
+                || tokens.acceptSequence("local", "temporary");
+    }
+
+    /** Like {@link #parseRelationName}, for a relation that the statement creates. */
+    String parseNewName(boolean isTemporary) {
+        TableReference table = queries.parseTableName();
+        if (isTemporary && table.schema() != null && !table.schema().equals(Schema.TEMPORARY_ALIAS)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    table.offset(),
+                    "cannot create temporary relation in non-temporary schema");
+        }
+        return new RelationName(isTemporary ? Schema.TEMPORARY_ALIAS : table.schema(), table.name()).encode();
+    }
+
+    private void skipCommitAction() {
+        if (!tokens.acceptSequence("on", "commit", "preserve", "rows")) {
+            tokens.refuse("on", "ON COMMIT DROP or DELETE ROWS");
+        }
     }
 
     private void parseTableElement() {

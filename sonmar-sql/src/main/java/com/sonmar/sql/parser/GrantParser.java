@@ -108,7 +108,7 @@ final class GrantParser {
         }
         GrantTarget target = futureRelations != null ? futureRelations : parseTarget();
         Set<Privilege> validPrivileges = switch (target) {
-            case AccountStatement.Database _ -> Set.of(Privilege.CREATE);
+            case AccountStatement.Database _ -> Set.of(Privilege.CREATE, Privilege.TEMPORARY);
             case AccountStatement.Schemas _ -> Privilege.OF_SCHEMA;
             default -> Privilege.OF_RELATION;
         };
@@ -170,6 +170,8 @@ final class GrantParser {
             } else {
                 privileges.add(Privilege.READ);
             }
+        } else if (tokens.acceptAny("temp", "temporary")) {
+            privileges.add(Privilege.TEMPORARY);
         } else if (tokens.accept("connect")) {
             hasConnect = true;
         } else if (keyword.isKeywordIn(ROW_PRIVILEGES)) {
@@ -177,7 +179,7 @@ final class GrantParser {
         } else if (tokens.acceptAny("write", "admin") || tokens.acceptAny("create", "usage")) {
             privileges.add(Privilege.valueOf(keyword.text().toUpperCase(Locale.ROOT)));
         } else {
-            throw tokens.createUnsupportedError("a privilege other than READ, SELECT, WRITE, ADMIN, CREATE and USAGE");
+            throw tokens.createUnsupportedError("this privilege");
         }
         tokens.refuse("(", "a column privilege other than SELECT");
     }

@@ -90,7 +90,7 @@ final class SchemaCommandParser {
         if (acceptKeywords("create materialized view")) {
             boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
             SchemaCommand.CreateView view =
-                    parseCreateView(false, () -> tokens.refuse("with", "an option of a materialized view"));
+                    parseCreateView(false, false, () -> tokens.refuse("with", "an option of a materialized view"));
             skipDataClause();
             return new SchemaCommand.CreateMaterializedView(view, ifNotExists);
         }
@@ -102,12 +102,16 @@ final class SchemaCommandParser {
             skipDataClause();
             return new SchemaCommand.RefreshMaterializedView(name);
         }
-        boolean orReplace = tokens.acceptSequence("create", "or", "replace", "view");
-        if (!orReplace && !tokens.acceptSequence("create", "view")) {
+        int startIndex = tokens.getIndex();
+        boolean isCreate = tokens.accept("create");
+        boolean orReplace = tokens.acceptSequence("or", "replace");
+        boolean isTemporary = definitions.acceptTemporary();
+        if (!isCreate || !tokens.accept("view")) {
+            tokens.rewindTo(startIndex);
             return null;
         }
         Map<AccessOption, Boolean> options = new EnumMap<>(AccessOption.class);
-        SchemaCommand.CreateView view = parseCreateView(orReplace, () -> {
+        SchemaCommand.CreateView view = parseCreateView(orReplace, isTemporary, () -> {
             if (tokens.accept("with")) {
                 options.putAll(new AccountParser(tokens).parseViewOptions(true));
             }
@@ -164,8 +168,8 @@ final class SchemaCommandParser {
         return new SchemaCommand.CreateIndex(table, columnNames);
     }
 
-    private SchemaCommand.CreateView parseCreateView(boolean orReplace, Runnable optionParser) {
-        String name = definitions.parseRelationName();
+    private SchemaCommand.CreateView parseCreateView(boolean orReplace, boolean isTemporary, Runnable optionParser) {
+        String name = definitions.parseNewName(isTemporary);
         List<String> columnNames = tokens.parseOptionalIdentifierList().stream()
                 .map(Identifier::name)
                 .toList();

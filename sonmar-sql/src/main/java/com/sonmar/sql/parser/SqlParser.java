@@ -216,9 +216,15 @@ public final class SqlParser {
 
     private StatementNode parseSyntax(QueryParser queries, ShapeBuilder shape) {
         WriteParser writes = new WriteParser(tokens, queries);
-        if (tokens.acceptSequence("create", "table")) {
-            shape.disable();
-            return new DefinitionParser(tokens, queries).parseCreateTable();
+        int startIndex = tokens.getIndex();
+        if (tokens.accept("create")) {
+            DefinitionParser definitions = new DefinitionParser(tokens, queries);
+            boolean isTemporary = definitions.acceptTemporary();
+            if (tokens.accept("table")) {
+                shape.disable();
+                return definitions.parseCreateTable(isTemporary);
+            }
+            tokens.rewindTo(startIndex);
         }
         if (tokens.accept("copy")) {
             shape.disable();

@@ -25,11 +25,11 @@ public enum CatalogMap implements SessionValue {
 
     /** {@code MEMBER} and, if the privileges are inherited, {@code USAGE}, by {@code memberName/roleOid}. */
     MEMBERSHIPS,
-    /** Like {@link #PRIVILEGES}, by {@code roleName/schemaOid}. Whether the role may create schemas, by {@code roleName/database}. */
+    /** Like {@link #PRIVILEGES}, by {@code roleName/schemaOid}. A pattern of its privileges on the database, by {@code roleName/database}. */
     SCHEMA_PRIVILEGES,
     /** {@code SELECT}, by {@code roleName/relationOid}, and by that with {@code /columnName} or {@code /columnNumber}. */
     COLUMN_PRIVILEGES,
-    /** The names of the existing schemas of {@code search_path}, joined with a newline, under the key {@code names}. */
+    /** The names of the existing schemas of {@code search_path}, joined with a newline, under the key {@code names}. The session's temporary schema is under {@code temporary}. */
     SEARCH_PATH,
     /** By lower-case name. */
     SETTINGS

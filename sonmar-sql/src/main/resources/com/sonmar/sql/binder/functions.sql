@@ -117,7 +117,7 @@ has_schema_privilege($1::text, $2::regnamespace, $3::text) RETURN
         lookup($1 || '/' || $2::oid, 'SCHEMA_PRIVILEGES'), left($1 || $2::oid, 0)), ',');
 has_schema_privilege($1::regnamespace, $2::text) RETURN has_schema_privilege(current_user, $1, $2);
 has_database_privilege($1::text, $2::text, $3::text) RETURN
-    $2 = current_database() AND ($3 ~* 'connect' OR lookup($1 || '/database', 'SCHEMA_PRIVILEGES')::boolean);
+    $2 = current_database() AND $3 ~* lookup($1 || '/database', 'SCHEMA_PRIVILEGES');
 pg_has_role($1::text, $2::text, $3::text) RETURN
     regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
         lookup($1 || '/' || quote_ident($2)::regrole::oid, 'MEMBERSHIPS'), left($1 || $2, 0)), ',');
@@ -141,6 +141,6 @@ pg_encoding_to_char($1::integer) RETURN CASE $1 WHEN 0 THEN 'SQL_ASCII' WHEN 6 T
 -- A session holds no advisory locks.
 pg_advisory_unlock_all() RETURN ''::text;
 pg_is_in_recovery() RETURN false;
-pg_my_temp_schema() RETURN 0::oid;
-pg_is_other_temp_schema($1::oid) RETURN $1 <> $1;
+pg_my_temp_schema() RETURN coalesce(lookup(lookup('temporary', 'SEARCH_PATH'), 'SCHEMA_OIDS'), '0')::oid;
+pg_is_other_temp_schema($1::oid) RETURN $1 <> pg_my_temp_schema() AND coalesce(starts_with(lookup($1::text, 'SCHEMA_NAMES'), 'pg_temp_'), false);
 pg_tablespace_location($1::oid) RETURN ''::text;

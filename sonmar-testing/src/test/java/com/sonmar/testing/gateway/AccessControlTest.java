@@ -81,6 +81,23 @@ class AccessControlTest {
     }
 
     @Test
+    void keepsTemporaryTablesForTheirSession() throws Exception {
+        SERVERS.compareScript("temporary-statements.sql");
+        try (SqlClient admin = openClient("sonmar")) {
+            try (SqlClient other = openClient("sonmar")) {
+                other.execute("CREATE TEMP TABLE own AS SELECT 1 AS one");
+                other.assertFails("0A000", "CREATE VIEW permanent AS TABLE own");
+                admin.assertFails(
+                        "0A000", "TABLE " + other.queryValue("SELECT pg_my_temp_schema()::regnamespace") + ".own");
+            }
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(admin.queryRows("""
+                    SELECT table_name FROM sonmar.tables WHERE starts_with(table_name, 'pg_temp')
+                    UNION ALL SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'pg_temp')""")).isEmpty());
+        }
+    }
+
+    @Test
     void appliesRoleAttributesAtLogin() throws Exception {
         try (SqlClient admin = openClient("sonmar")) {
             admin.execute("CREATE ROLE kim CONNECTION LIMIT 1; ALTER ROLE kim SET default_transaction_read_only = on");
@@ -158,6 +175,46 @@ class AccessControlTest {
                 admin.execute("GRANT SELECT ON bonuses TO lee");
                 assertThat(lee.queryValue(hint + "SELECT count(*) FROM inner_bonuses"))
                         .isEqualTo("3");
+            }
+        }
+    }
+
+    @Test
+    void givesAnOldCutNoEarlierSchema() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute(
+                    "CREATE USER ida; CREATE SCHEMA locked; CREATE TABLE moved (n integer); GRANT SELECT ON moved TO ida");
+            String token = admin.queryValue("SELECT sonmar.current_cut()");
+            admin.execute("ALTER TABLE moved SET SCHEMA locked");
+            try (SqlClient ida = openClient("ida")) {
+                ida.assertFails(DENIED, "/*+ cut('" + token + "') */ TABLE moved");
+            }
+        }
+    }
+
+    @Test
+    void filtersASummaryByAPolicy() throws Exception {
+        String panel = "SELECT sum(amount) FROM archived.receipts WHERE at >= '2024-01-01+00' AND at < '2024-02-01+00'";
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER east; CREATE SCHEMA archived; GRANT USAGE ON SCHEMA archived TO east; SET search_path = archived;
+                    CREATE TABLE receipts (at timestamptz NOT NULL, store integer, amount bigint) WITH (time_column = 'at');
+                    CREATE MATERIALIZED VIEW by_store AS SELECT store, sum(amount) FROM receipts GROUP BY 1;
+                    INSERT INTO receipts SELECT '2024-01-02+00', n % 2, 1 + n % 2 FROM generate_series(1, 1000) n;
+                    GRANT SELECT ON receipts TO east; ALTER TABLE receipts ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY own ON receipts USING (store = 1)""");
+            admin.execute("CALL sonmar.tier('receipts')");
+
+            try (SqlClient east = openClient("east")) {
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> admin.queryValue(
+                                        "SELECT backfilling FROM sonmar.summaries WHERE table_name = 'archived.receipts'")
+                                .equals("f"));
+                assertThat(east.queryRows("EXPLAIN ANALYZE " + panel).toString())
+                        .contains("summary");
+                assertThat(admin.queryValue(panel)).isEqualTo("1500");
+                assertThat(east.queryValue(panel)).isEqualTo("1000");
+                assertThat(east.queryRows("TABLE archived.by_store")).containsExactly(List.of("1", "1000"));
             }
         }
     }

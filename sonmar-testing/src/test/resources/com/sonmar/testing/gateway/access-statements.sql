@@ -38,6 +38,7 @@ ann> ALTER ROLE bob SET TimeZone = 'Asia/Tokyo'
 ann> ALTER ROLE CURRENT_USER SET statement_timeout = '5min'
 ALTER ROLE bob INHERIT
 ann> CREATE TABLE drafts (id integer)
+ann> CREATE TABLE IF NOT EXISTS sales (id integer)
 GRANT CREATE ON SCHEMA public TO analysts
 GRANT SELECT ON SCHEMA public TO analysts
 ann> SELECT has_schema_privilege('public', 'CREATE'), has_schema_privilege('hr', 'public', 'CREATE')
@@ -147,7 +148,8 @@ ann> SELECT count(*) FROM notes
 ann> CREATE POLICY recursive ON notes USING (id IN (SELECT id FROM notes))
 ann> SELECT count(*) FROM notes
 ann> DROP POLICY recursive ON notes
-BEGIN; CREATE ROLE trial; GRANT SELECT ON wages TO trial; SET LOCAL ROLE trial
+BEGIN; CREATE ROLE trial; GRANT SELECT ON wages TO trial; GRANT CREATE ON SCHEMA public TO trial; SET LOCAL ROLE trial
+CREATE TABLE trial_wages AS TABLE wages
 SELECT current_user, count(*) FROM wages
 SELECT count(*) FROM employees
 ROLLBACK
