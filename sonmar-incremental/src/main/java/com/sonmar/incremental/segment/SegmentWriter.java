@@ -8,7 +8,7 @@ import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
-import com.sonmar.common.codec.PackedLongs;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.incremental.request.Medium;
@@ -16,6 +16,7 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -74,9 +75,16 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
         ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches);
         int[] targetRows = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.computeTargetRows();
         ByteSink sink = new ByteSink(layout.columns().size() * (64 + rowCount * 5 / 4));
-        List<SegmentColumn> columns = new ColumnReorderer(batches, targetRows, sink).writeColumns(layout.types());
-        ByteBuffer data = storeBytes(sink).order(ByteOrder.LITTLE_ENDIAN);
-        int shardIndex = layout.columns().indexOf(SegmentLayout.SHARD);
+        ColumnReorderer reorderer = new ColumnReorderer(batches, targetRows, sink);
+        List<SegmentColumn> columns = new ArrayList<>();
+        BitSet shards = new BitSet();
+        for (int index = 0; index < layout.columns().size(); index++) {
+            Futures.checkInterrupted();
+            columns.add(reorderer.writeColumn(index, layout.types().get(index)));
+            if (layout.columns().get(index) == SegmentLayout.SHARD) {
+                shards = reorderer.listDistinctValues(columns.getLast().summary());
+            }
+        }
         LongSummary times = layout.timeColumn() == SegmentLayout.NONE
                 ? new LongSummary(TimeRanges.NULL_TIME, TimeRanges.NULL_TIME, true)
                 : columns.get(layout.columns().indexOf(layout.timeColumn())).summary();
@@ -87,31 +95,10 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                 weightedBatches.stream().mapToLong(WeightedBatch::weight).sum(),
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
-                shardIndex < 0 ? new BitSet() : listShards(columns.get(shardIndex), data, rowCount),
-                data,
+                shards,
+                storeBytes(sink).order(ByteOrder.LITTLE_ENDIAN),
                 columns,
                 clustered == null ? List.of() : clustered.getDirectories());
-    }
-
-    /** Reads the packed {@code column} until every shard of its range has occurred. */
-    private static BitSet listShards(SegmentColumn column, ByteBuffer data, int rowCount) {
-        BitSet shards = new BitSet();
-        ArrayPool pool = ArrayPool.createRecycling();
-        long maxShardCount = column.summary().max() - column.summary().min() + 1;
-        boolean[] isPresent = new boolean[Math.toIntExact(column.summary().max() + 1)];
-        for (int start = 0; start < rowCount && shards.cardinality() < maxShardCount; start += Batch.TARGET_ROW_COUNT) {
-            int count = Math.min(Batch.TARGET_ROW_COUNT, rowCount - start);
-            long[] values = PackedLongs.openAt(data, column.blockOffsets()[start / Batch.TARGET_ROW_COUNT], count)
-                    .readLongs(null, count, pool);
-            for (int row = 0; row < count; row++) {
-                isPresent[(int) values[row]] = true;
-            }
-            IntStream.range(0, isPresent.length)
-                    .filter(shard -> isPresent[shard])
-                    .forEach(shards::set);
-            pool.releaseArrays();
-        }
-        return shards;
     }
 
     /** Returns the {@link ExcessBytes} of {@code batch}. Its first row shows if a column has only short dictionary entries. */
