@@ -24,6 +24,7 @@ import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
 import com.sonmar.rpc.NodeAddress;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class LogServer {
     private volatile boolean isWritable = true;
     private volatile long writableNodeCount;
     private volatile long walBytes;
+    private volatile double slowSyncSeconds;
     private volatile long ledShardCount;
     private volatile boolean isCommitLeader;
     private volatile double idempotencyUsage;
@@ -123,6 +125,9 @@ public final class LogServer {
         router.registerClientMethods();
         router.registerPeerMethods(this::getStatus);
         Gauge.builder("sonmar.log.wal.bytes", () -> walBytes).register(context.meters());
+        FunctionCounter.builder("sonmar.log.slow.sync", this, server -> server.slowSyncSeconds)
+                .baseUnit("seconds")
+                .register(context.meters());
         Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.writable.nodes", () -> writableNodeCount).register(context.meters());
         Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
@@ -239,6 +244,7 @@ public final class LogServer {
         writableNodeCount = context.peers().getLiveStatuses().stream()
                 .filter(PeerProtocol.NodeStatus::isWritable)
                 .count();
+        slowSyncSeconds = context.wal().getSlowBatchSeconds();
         walBytes = context.wal().getUsedBytes();
         isCommitLeader =
                 shards.findShard(shardCount - 1) instanceof Shard<?> commitShard && commitShard.findRole() != null;

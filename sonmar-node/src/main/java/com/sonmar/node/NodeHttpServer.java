@@ -66,7 +66,12 @@ public final class NodeHttpServer implements AutoCloseable {
             throw SqlState.SYSTEM_ERROR.toException("cannot listen for HTTP on %s: %s", bindAddress, e);
         }
         address = new NodeAddress(bindAddress.host(), server.getAddress().getPort());
-        List.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new UptimeMetrics())
+        List.of(
+                        new JvmMemoryMetrics(),
+                        new JvmThreadMetrics(),
+                        new ProcessorMetrics(),
+                        new UptimeMetrics(),
+                        new GcPauses())
                 .forEach(binder -> binder.bindTo(meterRegistry));
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> routeRequest(exchange, role))

@@ -2,6 +2,7 @@ package com.sonmar.benchmark.target;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.sonmar.benchmark.data.Micros;
@@ -10,6 +11,7 @@ import com.sonmar.benchmark.load.FailureLog;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
+import com.sonmar.node.GcPauses;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ public final class ClusterMonitor implements AutoCloseable {
     private static final double MEBIBYTE = 1 << 20;
 
     private final Map<String, RoleUsage> usageByRole = new LinkedHashMap<>();
+    private final Map<String, StallTimes> stallsByCause = new LinkedHashMap<>();
     private final MeasuredInterval interval;
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("monitor").daemon().factory());
@@ -49,6 +52,10 @@ public final class ClusterMonitor implements AutoCloseable {
         // A paused node delays only the samples of its own role's metrics.
         startSampling(() -> sampleTieringLag(cluster, target));
         startSampling(() -> sampleObjectStoreReads(cluster, target));
+        for (Role role : List.of(Role.GATEWAY, Role.LOG, Role.WORKER)) {
+            startStallSampling(cluster, target, role, "GC", "sonmar_gc_pause_seconds_total");
+        }
+        startStallSampling(cluster, target, Role.LOG, "slow syncs", "sonmar_log_slow_sync_seconds_total");
     }
 
     /** Monitors only this process, which holds an embedded peer too. */
@@ -96,6 +103,11 @@ public final class ClusterMonitor implements AutoCloseable {
                     "At least one thread of the machine waited for a disk during %.1f of %.0f s",
                     Micros.toSeconds(ioStallMicros.getMax() - ioStallMicros.getMin()), interval.getSeconds());
         }
+        console.printLine(
+                "Longest stalls of a process within a second, as ms@second: %s",
+                Joiner.on("; ")
+                        .withKeyValueSeparator(" ")
+                        .join(Maps.transformValues(stallsByCause, StallTimes::formatLongest)));
         if (objectStoreReadBytes.getCount() > 0) {
             console.printLine(
                     "Read from the object store: %,.1f MiB",
@@ -115,10 +127,26 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private void startProcessSampling() {
         usageByRole.put(LOAD_GENERATOR, new RoleUsage(() -> List.of(ProcessHandle.current())));
+        StallTimes stalls = new StallTimes();
+        stallsByCause.put(LOAD_GENERATOR + " GC", stalls);
         startSampling(() -> {
+            stalls.recordSample(ProcessHandle.current().pid(), getElapsedSeconds(), GcPauses.readTotalSeconds());
             usageByRole.values().forEach(RoleUsage::takeSample);
             ioStallMicros.accept(ProcFiles.readIoStallMicros());
         });
+    }
+
+    private void startStallSampling(
+            TemporaryCluster cluster, SonmarTarget target, Role role, String cause, String metricName) {
+        StallTimes stalls = new StallTimes();
+        stallsByCause.put(role.getLabel() + " " + cause, stalls);
+        startSampling(() -> listRunningNodes(cluster, role)
+                .forEach(node -> stalls.recordSample(
+                        requireNonNull(node.pid()), getElapsedSeconds(), target.sumMetric(List.of(node), metricName))));
+    }
+
+    private long getElapsedSeconds() {
+        return (Micros.readClock() - interval.startMicros()) / Micros.SECOND;
     }
 
     /** Runs {@code sampler} at each second of the interval, on a new thread. */

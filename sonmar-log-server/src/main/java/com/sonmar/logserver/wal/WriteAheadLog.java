@@ -43,6 +43,9 @@ public final class WriteAheadLog {
     /** How long a disk counts as slow after a backlog, so that leadership does not move back and forth. */
     private static final Duration SLOW_PERIOD = Duration.ofSeconds(10);
 
+    /** A batch that takes this long counts in {@link #getSlowBatchSeconds}. */
+    private static final Duration SLOW_BATCH_DURATION = Duration.ofMillis(20);
+
     /** A batch that takes this long is logged. */
     private static final Duration LOGGED_BATCH_DURATION = Duration.ofMillis(100);
 
@@ -80,6 +83,7 @@ public final class WriteAheadLog {
     private long reservedBytes;
     private long queuedBytes;
     private long batchStartNanos;
+    private long slowBatchNanos;
     private @Nullable Long lastBacklogNanos;
     private boolean isWriting;
     private boolean hasWriteFailure;
@@ -275,6 +279,9 @@ public final class WriteAheadLog {
     }
 
     private void onBatchDurable(Segment segment, List<EntryLocation> locations) {
+        if (loop.hasElapsed(batchStartNanos, SLOW_BATCH_DURATION)) {
+            slowBatchNanos += loop.getNanos() - batchStartNanos;
+        }
         if (loop.hasElapsed(batchStartNanos, LOGGED_BATCH_DURATION)) {
             LOGGER.info(
                     "writing and syncing {} bytes of {} took {} ms",
@@ -371,6 +378,11 @@ public final class WriteAheadLog {
             }
         }
         return isComplete;
+    }
+
+    /** Returns the total time of the batches that were slow to write and sync. */
+    public double getSlowBatchSeconds() {
+        return slowBatchNanos / 1e9;
     }
 
     public long getUsedBytes() {
