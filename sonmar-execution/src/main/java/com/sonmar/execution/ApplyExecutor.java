@@ -24,6 +24,7 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -59,6 +60,12 @@ final class ApplyExecutor {
 
     /** Filters the output of an uncorrelated scalar subquery. Its value becomes a constant, which can reach the scans. */
     PipelineRelation executeFiltered(Expression predicate) {
+        return plans.executeNode(inlineScalar(predicate)
+                .orElseGet(() -> new PlanNode.Filter(new PlanNode.Evaluated(execute()), predicate)));
+    }
+
+    /** Returns the plan of {@link #executeFiltered}, or nothing unless the subquery returns one row. */
+    Optional<PlanNode> inlineScalar(Expression predicate) {
         List<DataType> types = node.subquery().getOutputTypes();
         PlanNode inlined = null;
         try {
@@ -77,8 +84,7 @@ final class ApplyExecutor {
                 throw error;
             }
         }
-        return plans.executeNode(
-                inlined != null ? inlined : new PlanNode.Filter(new PlanNode.Evaluated(execute()), predicate));
+        return Optional.ofNullable(inlined);
     }
 
     /** The subquery runs beside the input. Its error counts only if some input row needs its value. */

@@ -6,10 +6,12 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.TopRows;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.ColumnPruner;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.sort.RowSorter;
@@ -33,6 +35,13 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
     Optional<PipelineRelation> executeAggregate(PlanNode.Aggregate node, FragmentOutput.@Nullable GroupLimit limit) {
         if (AgeSums.rewriteAggregate(node, runner.getContext()) instanceof PlanNode rewritten) {
             return Optional.of(plans.executeNode(rewritten));
+        }
+        if (findScalarFilter(node.input()) instanceof PlanNode.Filter filter
+                && !Iterables.any(node.aggregates(), TopRows::isCall)) {
+            return new ApplyExecutor(plans, runner.getContext(), (PlanNode.Apply) filter.input())
+                    .inlineScalar(filter.predicate())
+                    .map(inlined ->
+                            plans.executeNode(ColumnPruner.pruneColumns(Plans.replaceNode(node, filter, inlined))));
         }
         return AggregateExecutor.canUseViews(node.aggregates())
                         && StarJoinPlanner.planJoin(node, runner) instanceof StarJoin join
@@ -112,6 +121,18 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
                                         0,
                                         runner)
                                 .computeResults(mirrors, pass.limit()))));
+    }
+
+    /** Returns the filter at the top of {@code plan} that reads a scalar subquery above an aggregation, as {@code NOT IN} does. */
+    private static PlanNode.@Nullable Filter findScalarFilter(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Project project -> findScalarFilter(project.input());
+            case PlanNode.Filter filter
+            when filter.input() instanceof PlanNode.Apply apply
+                    && ApplyExecutor.isUncorrelatedScalar(apply)
+                    && Plans.containsNode(apply.input(), PlanNode.Aggregate.class::isInstance) -> filter;
+            default -> null;
+        };
     }
 
     /** Returns the rows of a filtered dimension if they are few and rarely change. As a build side, they prune the driver's scan. */

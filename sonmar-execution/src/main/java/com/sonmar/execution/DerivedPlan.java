@@ -5,6 +5,7 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.RetractableAggregation;
+import com.sonmar.execution.aggregate.TopRows;
 import com.sonmar.execution.aggregate.WeightedRollup;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.AggregateCall;
@@ -99,8 +100,14 @@ record DerivedPlan(
         List<Expression> outputs = new ArrayList<>(states.groupKeys());
         List<WeightedRollup.Term> terms = new ArrayList<>();
         for (AggregateCall call : states.aggregates()) {
-            outputs.add(guardValue(call.getFilter(), Iterables.getFirst(call.arguments(), Expressions.TRUE)));
-            terms.add(new WeightedRollup.Values(terms.size()));
+            if (TopRows.isCall(call)) {
+                List<Expression> columns = TopRows.fromCall(call).columns();
+                outputs.addAll(columns);
+                terms.add(new WeightedRollup.Rows(terms.size(), columns.size()));
+            } else {
+                outputs.add(guardValue(call.getFilter(), Iterables.getFirst(call.arguments(), Expressions.TRUE)));
+                terms.add(new WeightedRollup.Values(terms.size()));
+            }
         }
         return create(partitionKeys, steps, outputs, terms, requested);
     }

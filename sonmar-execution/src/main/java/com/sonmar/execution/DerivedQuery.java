@@ -210,8 +210,7 @@ record DerivedQuery(
         }
         List<Expression> outputs =
                 Plans.rewriteAll(version.plan.outputs(), output -> Expressions.substituteColumns(output, columns));
-        boolean readsStates = outputs.size()
-                > plan.rollup().keyTypes().size() + plan.rollup().terms().size();
+        boolean readsStates = outputs.size() > plan.rollup().getColumnCount();
         Queue<Batch> states = new ConcurrentLinkedQueue<>();
         runner.readRows(
                 PipelineRelation.of(pipeline),

@@ -199,9 +199,10 @@ public final class PlanExecutor {
             return executeNode(filter.input(), order);
         }
         return executeWindow(
-                TopRowsView.match(limit) instanceof TopRowsView view
-                        ? view.replaceInput(
-                                limit.window(), executeNode(view.sort().input()), runner)
+                findDerivedExecutor().orElse(null) instanceof DerivedExecutor derived
+                                && TopRowsView.match(limit) instanceof TopRowsView view
+                        ? (PlanNode.Window)
+                                Plans.replaceNode(limit.window(), view.sort().input(), view.executeInput(derived))
                         : limit.window(),
                 limit);
     }

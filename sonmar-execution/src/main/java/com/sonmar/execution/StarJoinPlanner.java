@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.TopRows;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -77,7 +78,9 @@ final class StarJoinPlanner {
                                 input -> !sizes.findLargestTable(input.plan()).isKeyed())
                         .thenComparingLong(input -> runner.estimateTableRowCount(sizes.findLargestTable(input.plan()))))
                 .orElse(null);
-        if (driverInput == null) {
+        // A SeparatedAggregation divides only aggregates of one value.
+        if (driverInput == null
+                || (ValueOrder.isTableRows(driverInput.plan()) && Iterables.any(node.aggregates(), TopRows::isCall))) {
             return null;
         }
         remainingInputs.remove(driverInput);

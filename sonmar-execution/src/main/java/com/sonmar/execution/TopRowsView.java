@@ -3,14 +3,13 @@ package com.sonmar.execution;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.aggregate.TopRows;
 import com.sonmar.execution.fragment.FragmentOutput;
-import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.execution.window.RankLimit;
 import com.sonmar.execution.window.RankLimit.Ranking;
 import com.sonmar.functions.expression.Expression;
@@ -77,46 +76,54 @@ record TopRowsView(
 
     /** Returns the aggregation over {@code branch}, which has the input rows of {@link #sort}. */
     FragmentOutput.PartialAggregate createOutput(Pipeline branch) {
+        boolean keepsNewestRows = !order.isEmpty()
+                && RowLayout.isNewestFirst(
+                        branch,
+                        order.getFirst(),
+                        branch.outputs().get(order.getFirst().column()))
+                && !((Source.Table) branch.source()).table().isKeyed();
         return new FragmentOutput.PartialAggregate(
                 Transforms.mapList(partitionColumns, branch.outputs()::get),
-                List.of(createFunction(branch).toCall()),
+                List.of(createFunction(branch.outputs(), keepsNewestRows).toCall()),
                 null);
     }
 
-    /** Returns the rows in {@code groups}, which have the keys and the result of {@link #createOutput}, with the columns of {@link #sort}. */
-    Batch expandRows(Pipeline branch, Batch groups) {
+    /** Returns the rows in {@code groups}, which have the keys and the result of the aggregation, with the columns of {@link #sort}. */
+    Batch expandRows(Batch groups) {
         List<Integer> columns = Lists.concatenate(partitionColumns, Transforms.mapList(order, SortKey::column));
-        return createFunction(branch)
+        return createFunction(Plans.getColumns(sort), false)
                 .expandRows(groups)
-                .selectColumns(IntStream.range(0, branch.outputs().size())
+                .selectColumns(IntStream.range(0, sort.getOutputTypes().size())
                         .mapToObj(columns::lastIndexOf)
                         .toList());
     }
 
-    /** Returns {@code window} over the rows that a view of {@code input} has, or else over {@code input}, which is that of {@link #sort}. */
-    PlanNode.Window replaceInput(PlanNode.Window window, PipelineRelation input, PipelineRunner runner) {
-        Pipeline branch = input.branches().getFirst();
-        PlanNode rows = new PlanNode.Evaluated(input);
-        if (input.isTableScan()) {
-            FragmentOutput.PartialAggregate output = createOutput(branch);
-            List<DataType> types =
-                    Lists.concatenate(ColumnMapping.getTypes(output.groupKeys()), List.of(DataType.BYTEA));
-            if (runner.readView(branch, output).orElse(null) instanceof List<Batch> groups) {
-                rows = SubplanRunner.createLeaf(
-                        runner.retainRows(expandRows(branch, Batch.concatenate(types, groups))), input.getTypes());
-            }
+    /** Returns the input of {@link #sort} or, if views can supply them, only the rows of it that the limit needs. */
+    PlanNode executeInput(DerivedExecutor derived) {
+        PipelineRunner runner = derived.runner();
+        List<Expression> columns = Plans.getColumns(sort);
+        PlanNode.Aggregate node = new PlanNode.Aggregate(
+                sort.input(),
+                Transforms.mapList(partitionColumns, columns::get),
+                List.of(createFunction(columns, false).toCall()));
+        if (derived.executeAggregate(node, null).orElse(null) instanceof PipelineRelation groups) {
+            return createLeaf(runner.collectRows(groups, TopNBuffer.UNLIMITED), runner);
         }
-        return (PlanNode.Window) Plans.replaceNode(window, sort.input(), rows);
+        PipelineRelation input = derived.plans().executeNode(sort.input());
+        Pipeline branch = input.branches().getFirst();
+        return input.isTableScan()
+                        && runner.readView(branch, createOutput(branch)).orElse(null) instanceof List<Batch> groups
+                ? createLeaf(Batch.concatenate(node.getOutputTypes(), groups), runner)
+                : new PlanNode.Evaluated(input);
     }
 
-    private TopRows createFunction(Pipeline branch) {
-        List<Expression> columns =
-                Transforms.mapList(order, key -> branch.outputs().get(key.column()));
-        boolean keepsNewestRows = !order.isEmpty()
-                && RowLayout.isNewestFirst(branch, order.getFirst(), columns.getFirst())
-                && !((Source.Table) branch.source()).table().isKeyed();
+    private PlanNode createLeaf(Batch groups, PipelineRunner runner) {
+        return SubplanRunner.createLeaf(runner.retainRows(expandRows(groups)), sort.getOutputTypes());
+    }
+
+    private TopRows createFunction(List<Expression> sortColumns, boolean keepsNewestRows) {
         return new TopRows(
-                columns,
+                Transforms.mapList(order, key -> sortColumns.get(key.column())),
                 order,
                 rankKeyCount,
                 limit,

@@ -9,6 +9,7 @@ import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,11 @@ final class ValueOrder {
                 : plan;
     }
 
-    /** Returns the sort that {@code plan} is, or that it projects, if that {@link #isTotal}. */
+    /** Returns the sort that {@code plan} is, or that it projects, if that is a total sort of table rows. */
     static PlanNode.@Nullable Sort findTotalSort(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Project project -> findTotalSort(project.input());
-            case PlanNode.Sort sort when isTotal(sort) -> sort;
+            case PlanNode.Sort sort when isTotal(sort) && isTableRows(sort.input()) -> sort;
             default -> null;
         };
     }
@@ -48,11 +49,20 @@ final class ValueOrder {
         };
     }
 
-    /** Returns whether {@code sort} orders table rows by all of their columns. */
+    /** Returns whether {@code sort} orders table rows or their groups by all of their columns. */
     static boolean isTotal(PlanNode.Sort sort) {
-        return isTableRows(sort.input())
+        return isRowsOrGroups(sort.input())
                 && sort.keys().stream().mapToInt(SortKey::column).distinct().count()
                         == sort.getOutputTypes().size();
+    }
+
+    private static boolean isRowsOrGroups(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Aggregate aggregate -> !aggregate.groupKeys().isEmpty() && isTableRows(aggregate.input());
+            case PlanNode.Filter _, PlanNode.Project _ ->
+                isRowsOrGroups(Plans.getInputs(plan).getFirst());
+            default -> isTableRows(plan);
+        };
     }
 
     private static PlanNode rewriteNode(PlanNode plan, boolean isAggregated) {
@@ -62,14 +72,17 @@ final class ValueOrder {
                 || (rewritten instanceof PlanNode.Window window
                         && isAggregated
                         && !window.partitionColumns().isEmpty())) {
-            return Plans.rewriteInputs(rewritten, input -> sortRows(input, true));
+            return Plans.rewriteInputs(rewritten, input -> sortRows(input, ValueOrder::isTableRows, true));
         }
         return rewritten instanceof PlanNode.Filter filter
                         && WindowLimit.matchFilter(filter) instanceof WindowLimit limit
                 ? new PlanNode.Filter(
                         Plans.rewriteInputs(
                                 limit.window(),
-                                input -> sortRows(input, !limit.window().order().isEmpty())),
+                                input -> sortRows(
+                                        input,
+                                        ValueOrder::isRowsOrGroups,
+                                        !limit.window().order().isEmpty())),
                         filter.predicate())
                 : rewritten;
     }
@@ -81,14 +94,14 @@ final class ValueOrder {
                 && Iterables.any(Plans.listScannedTables(plan), table -> table.timeColumn() != null);
     }
 
-    /** Completes the sort of table rows that {@code plan} has. If it has none, one is added if {@code addsSort}. */
-    private static PlanNode sortRows(PlanNode plan, boolean addsSort) {
-        if (isTableRows(plan)) {
+    /** Completes the sort that {@code plan} has of rows that {@code isSource} accepts. If it has none, one is added if {@code addsSort}. */
+    private static PlanNode sortRows(PlanNode plan, Predicate<PlanNode> isSource, boolean addsSort) {
+        if (isSource.test(plan)) {
             return addsSort ? createSort(plan, List.of()) : plan;
         }
         return switch (plan) {
-            case PlanNode.Project project -> Plans.rewriteInputs(project, input -> sortRows(input, addsSort));
-            case PlanNode.Sort sort when isTableRows(sort.input()) -> createSort(sort.input(), sort.keys());
+            case PlanNode.Project project -> Plans.rewriteInputs(project, input -> sortRows(input, isSource, addsSort));
+            case PlanNode.Sort sort when isSource.test(sort.input()) -> createSort(sort.input(), sort.keys());
             default -> plan;
         };
     }

@@ -132,7 +132,7 @@ sealed interface ViewLeaf {
         public PlanNode createRows(
                 Pipeline branch, RetractableAggregation aggregation, Batch states, MemoryBudget budget) {
             return SubplanRunner.createLeaf(
-                    view.expandRows(branch, aggregation.computeResults(states)),
+                    view.expandRows(aggregation.computeResults(states)),
                     view.sort().getOutputTypes());
         }
     }
@@ -147,7 +147,8 @@ sealed interface ViewLeaf {
             case PlanNode.Sort sort -> find(sort.input(), keys);
             case PlanNode.Filter filter
             when WindowLimit.matchFilter(filter) instanceof WindowLimit limit
-                    && TopRowsView.match(limit) instanceof TopRowsView view ->
+                    && TopRowsView.match(limit) instanceof TopRowsView view
+                    && ValueOrder.isTableRows(view.sort().input()) ->
                 dependOnlyOn(keys, limit.window().partitionColumns())
                         ? new RankedRows(
                                 view,

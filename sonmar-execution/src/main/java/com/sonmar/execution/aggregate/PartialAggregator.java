@@ -121,7 +121,7 @@ public final class PartialAggregator {
         keyTypes = ColumnMapping.getTypes(groupKeys);
         keys = new GroupKeys(groupKeys, context);
         for (AggregateCall call : aggregates) {
-            if (AggregateFunction.forCall(call) == AggregateFunction.TOP_ROWS) {
+            if (TopRows.isCall(call)) {
                 TopRows function = TopRows.fromCall(call);
                 rowInputs.put(
                         inputs.size(),

@@ -41,7 +41,11 @@ public record TopRows(
         return OrderedBytes.isSupported(type);
     }
 
-    static TopRows fromCall(AggregateCall call) {
+    public static boolean isCall(AggregateCall call) {
+        return call.function().equals(AggregateFunction.TOP_ROWS.getId());
+    }
+
+    public static TopRows fromCall(AggregateCall call) {
         List<Expression> columns =
                 call.arguments().subList(PARAMETER_COUNT, call.arguments().size());
         checkArgument(columns.size() == call.order().size(), "%s lacks a sort key for each column", call);

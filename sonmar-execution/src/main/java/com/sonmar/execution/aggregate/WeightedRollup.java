@@ -13,13 +13,25 @@ import java.util.stream.IntStream;
 
 /** Computes the partial states of {@code calls} from rows that each stand for one group of a finer aggregation. */
 public record WeightedRollup(List<DataType> keyTypes, List<AggregateCall> calls, List<Term> terms) {
-    /** One input column, and the call to which it contributes. A call may have several. */
+    /** Input columns, and the call to which it contributes. A call may have several. */
     public sealed interface Term {
         int call();
+
+        default int getColumnCount() {
+            return 1;
+        }
     }
 
     /** Each value is added once. */
     public record Values(int call) implements Term {}
+
+    /** Each row of the columns of a {@link TopRows} is added once. */
+    public record Rows(int call, int columnCount) implements Term {
+        @Override
+        public int getColumnCount() {
+            return columnCount;
+        }
+    }
 
     /** Each value is added once for each row of the finer group, whose count is in {@code countColumn}. */
     public record RepeatedValues(int call, int countColumn) implements Term {}
@@ -27,9 +39,13 @@ public record WeightedRollup(List<DataType> keyTypes, List<AggregateCall> calls,
     /** Where the column is true, the finer group's state from {@code firstColumn} on is merged. */
     public record States(int call, int firstColumn) implements Term {}
 
+    public int getColumnCount() {
+        return keyTypes.size() + terms.stream().mapToInt(Term::getColumnCount).sum();
+    }
+
     /**
-     * @param rows the keys, and then a column for each term
-     * @param finerStates the finer group of each row, unless all terms are {@link Values}
+     * @param rows the keys, and then the columns of each term
+     * @param finerStates the finer group of each row, if a term reads it
      */
     public Batch computeStates(Batch rows, Batch finerStates) {
         GroupTable table = new GroupTable(keyTypes, calls);
@@ -38,21 +54,25 @@ public record WeightedRollup(List<DataType> keyTypes, List<AggregateCall> calls,
                     table.assignRowGroups(Batches.sliceColumns(rows, 0, keyTypes.size()), new int[rows.rowCount()]);
             int column = keyTypes.size();
             for (Term term : terms) {
-                Vector values = rows.getColumn(column++);
+                Batch columns = Batches.sliceColumns(rows, column, column + term.getColumnCount());
+                column += term.getColumnCount();
                 Accumulator accumulator = table.getAccumulator(term.call());
                 switch (term) {
-                    case Values _ -> accumulator.addNullableValues(groups, values);
+                    case Values _ -> accumulator.addNullableValues(groups, columns.getColumn(0));
+                    case Rows _ ->
+                        TopRows.fromCall(calls.get(term.call()))
+                                .addRows((GroupStateAccumulator) accumulator, groups, columns);
                     case RepeatedValues(int call, int countColumn) ->
                         addRepeatedValues(
                                 accumulator,
                                 calls.get(call),
                                 groups.getGroups(),
-                                values,
+                                columns.getColumn(0),
                                 ((LongVector) finerStates.getColumn(countColumn)).values());
                     case States(int _, int firstColumn) -> {
-                        long[] flags = ((LongVector) values).values();
+                        LongVector flags = (LongVector) columns.getColumn(0);
                         int[] selected = IntStream.range(0, rows.rowCount())
-                                .filter(row -> flags[row] != 0 && !values.isNull(row))
+                                .filter(row -> flags.values()[row] != 0 && !flags.isNull(row))
                                 .toArray();
                         Batch states = Batches.sliceColumns(
                                 finerStates,

@@ -64,7 +64,15 @@ final class RandomPanels {
                         "(SELECT DISTINCT ON (f.customer) f.customer k, f.kind area, $amount rate FROM %s ORDER BY 1, $t DESC) d")
                 .replace("%s", drawRows());
         String match = drawText("d.k = f.id", "d.k = f.customer", "d.k = f.id / 2 AND d.rate > $amount");
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(11)) {
+            case 9 ->
+                "SELECT * FROM (SELECT *, %s() OVER (PARTITION BY store ORDER BY v DESC) n FROM (SELECT f.store, %s k, %s v FROM %s GROUP BY 1, 2) g) r WHERE n <= 2"
+                        .formatted(drawText("row_number", "rank", "dense_rank"), key, drawMeasure(false), drawRows());
+            case 10 ->
+                drawAggregation(
+                        "%s WHERE f.customer NOT IN (SELECT k FROM %s %s)"
+                                .formatted(drawRows(), other, drawText("", "WHERE k > 50")),
+                        false);
             case 0 -> "SELECT n, f.kind, f.score, $amount FROM " + top;
             case 1 -> drawAggregation(top, false);
             case 2, 3, 4 ->

@@ -8,6 +8,8 @@ SELECT area, id, n FROM (SELECT area, id, dense_rank() OVER (PARTITION BY area O
 SELECT id FROM (SELECT id, rank() OVER (ORDER BY amount / 7 DESC NULLS LAST, id) n FROM $facts WHERE $window) r WHERE 5 > n
 SELECT kind, count(*), sum(amount) FROM (SELECT DISTINCT ON (basket) basket, kind, amount FROM $facts WHERE $window ORDER BY basket, t DESC, id) l GROUP BY 1
 SELECT s.store, l.id FROM (SELECT generate_series(0, 299) store) s, LATERAL (SELECT id FROM $facts f WHERE f.store = s.store AND $window ORDER BY t DESC, id LIMIT 2) l
+SELECT * FROM (SELECT store, product, sum(amount) total, rank() OVER (PARTITION BY store ORDER BY sum(amount) DESC NULLS LAST, product) n FROM $facts WHERE $window GROUP BY 1, 2) r WHERE n <= 3
+SELECT DISTINCT ON (category) category, product, total FROM (SELECT product, sum(amount) total FROM $facts WHERE $window GROUP BY 1) s JOIN products USING (product) ORDER BY category, total DESC, product
 SELECT store, max(t) FROM $facts GROUP BY 1
 -- Joins to large tables that change
 SELECT category, count(*), sum(amount), max(amount), stddev(quantity) FROM $facts JOIN products USING (product) WHERE $window GROUP BY 1
@@ -21,6 +23,7 @@ SELECT count(*), sum(amount) FROM $facts WHERE $window AND product IN (SELECT pr
 -- Semi-joins and anti-joins within a window
 SELECT count(DISTINCT basket) FROM $facts a WHERE kind = 'kind0' AND $window AND NOT EXISTS (SELECT FROM $facts b WHERE b.basket = a.basket AND kind = 'kind2' AND $window)
 SELECT store, count(*), sum(amount) FROM events WHERE $window AND basket IN (SELECT basket FROM orders WHERE quantity > 3 AND $window) AND NOT EXISTS (SELECT FROM events r WHERE r.basket = events.basket AND kind = 'kind1' AND quantity = 2 AND $window) GROUP BY 1
+SELECT store, count(*) FROM $facts WHERE $window AND basket NOT IN (SELECT basket FROM $facts WHERE kind = 'kind2' AND basket IS NOT NULL AND $window) GROUP BY 1
 SELECT count(*) FROM $facts a WHERE $window AND EXISTS (SELECT FROM $facts b WHERE b.basket = a.basket AND b.t > a.t AND kind = 'kind1' AND $window)
 SELECT count(DISTINCT a.basket) FROM (SELECT * FROM $facts WHERE $window) a LEFT JOIN (SELECT DISTINCT basket FROM $facts WHERE kind = 'kind2' AND $window) b USING (basket) WHERE b.basket IS NULL
 SELECT category, count(*) FROM products p WHERE NOT EXISTS (SELECT FROM $facts f WHERE f.product = p.product AND $window) GROUP BY 1
