@@ -36,6 +36,7 @@ public final class FunctionRegistry {
         DateArithmeticFunctions.register(this);
         DateTruncationFunctions.register(this);
         DateExtractionFunctions.register(this);
+        RangeSearch.register(this);
         SessionFunctions.register(this);
         StringFunctions.register(this);
         PatternFunctions.register(this);

@@ -6,10 +6,9 @@ import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.schema.DeclaredSummary;
-import com.sonmar.common.type.Value;
 import com.sonmar.functions.evaluate.TimeGranules;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.scalar.RangeSearch;
 import com.sonmar.functions.time.Dates;
 import com.sonmar.functions.time.SqlTimeZone;
 import com.sonmar.incremental.time.TimeRanges;
@@ -85,26 +84,13 @@ public final class SummaryTimes {
                 .toList();
     }
 
-    /** Returns whether {@code time} is in {@code times}, as a binary search. It is false for NULL if the times have an end. */
+    /** Returns whether {@code time} is in {@code times}, which is false for NULL. */
     public static Expression createPredicate(Expression time, TimeRanges times) {
-        return createSearch(time, times.boundaries(), 0, times.boundaries().length);
+        return RangeSearch.createCall(time, times.boundaries());
     }
 
     /** Narrows each range to multiples of {@code length}. */
     static TimeRanges alignInward(TimeRanges times, long length) {
         return times.subtract(TimeRanges.ALL.subtract(times).alignOutward(length));
-    }
-
-    /** The number of boundaries up to the time is from {@code minCount} to {@code maxCount}, and odd within a range. */
-    private static Expression createSearch(Expression time, long[] boundaries, int minCount, int maxCount) {
-        if (minCount == maxCount) {
-            return minCount % 2 == 1 ? Expressions.TRUE : Expressions.FALSE;
-        }
-        int middle = (minCount + maxCount) / 2;
-        return new Expression.Case(
-                List.of(Expressions.compare(
-                        "<", time, new Expression.Constant(new Value(time.type(), boundaries[middle])))),
-                List.of(createSearch(time, boundaries, minCount, middle)),
-                createSearch(time, boundaries, middle + 1, maxCount));
     }
 }
