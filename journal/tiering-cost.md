@@ -53,6 +53,20 @@ The price is a second implementation of offsets, in one line, which `TieringNode
 
 The roofline for an upsert is the 0.2 µs of a row, about ten overlapped misses of 10 ns, and 5 ns for each file of the shard: about 0.4 µs. Neither kind of table has reached its roofline.
 
+## Spreading a round
+
+At 1M changes a second, a round took 5 to 6 cores for 5 s, and doubled the panels' p99 of that time. Its 16 shards also read 900 MB from the log nodes at once, in replies of 4 MiB,
+and a backup did the same. Thread priorities cover neither the log nodes' event loops nor the disk.
+
+| Option | Verdict |
+| --- | --- |
+| Write files continuously, and only commit at the interval | Not built. A failed commit, a `TRUNCATE` or a moved lease would have to discard files ahead of any cut. |
+| Sleep between shards, by an estimate of their rows | Not built. A wrong estimate either adds lag or spreads nothing. |
+| **One shard at a time; the next starts early only if its share of half an interval has begun** | Chosen. It needs no estimate and never sleeps, so a small round stays short, and a slow one gets all writers. |
+
+The period shrinks to nothing as the lag reaches an interval and a half, and is zero for a backlog and for `sonmar.tier`. Spread rounds and backups read 512 KiB at a time.
+The price is up to 15 s more of tail in the workers. The gain in the panels' p99 was not measured by itself.
+
 ## Not done
 
 - A random key is still tested against the Bloom filter of every file of its shard.

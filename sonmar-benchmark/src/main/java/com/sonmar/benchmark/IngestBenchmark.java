@@ -14,7 +14,10 @@ import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +28,7 @@ public final class IngestBenchmark {
     private static final double BASE_DISK_BYTES = 3e9;
     private static final double DISK_BYTES_PER_ROW = 100;
     private static final double MEMORY_BYTES = 6e9;
+    private static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
     private static final double MAX_EXPECTED_ROWS_PER_SECOND = 5e6;
 
     /** {@code CATCH_UP} pauses tiering during the writes, and then times it. */
@@ -142,7 +146,7 @@ public final class IngestBenchmark {
             Runnable write = requests.prepareRequest(request);
             long dueTime = options.rowsPerSecond > 0 ? getDueTime(startMicros, request) : Micros.readClock();
             Micros.sleepUntil(Math.min(dueTime, interval.endMicros()));
-            write.run();
+            runUntilAdmitted(write, interval);
             long now = Micros.readClock();
             totalRowCount.add(options.requestRowCount);
             if (interval.containsTime(dueTime)) {
@@ -150,6 +154,22 @@ public final class IngestBenchmark {
             }
             if (interval.containsTime(now)) {
                 measuredRowCount.add(options.requestRowCount);
+            }
+        }
+    }
+
+    /** A gateway refuses writes while many wait, as with hundreds of clients before its code is compiled. The delay counts as latency. */
+    private static void runUntilAdmitted(Runnable write, MeasuredInterval interval) {
+        while (true) {
+            try {
+                write.run();
+                return;
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.INSUFFICIENT_RESOURCES
+                        || Micros.readClock() > interval.endMicros() + Micros.MINUTE) {
+                    throw e;
+                }
+                Futures.sleep(REFUSAL_DELAY);
             }
         }
     }

@@ -315,7 +315,10 @@ public final class SonmarTarget implements Target, AutoCloseable {
         try {
             HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
             if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-                throw SqlState.SYSTEM_ERROR.toException(
+                SqlState state = response.headers().firstValue("Retry-After").isPresent()
+                        ? SqlState.INSUFFICIENT_RESOURCES
+                        : SqlState.SYSTEM_ERROR;
+                throw state.toException(
                         "%s returned status %d: %s", request.uri(), response.statusCode(), response.body());
             }
             return response.body();
