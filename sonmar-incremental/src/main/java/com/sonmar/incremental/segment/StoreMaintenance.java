@@ -8,6 +8,8 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.time.Duration;
 import java.util.ArrayList;
+import com.sonmar.common.concurrent.TaskGroup;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one segment store compact and current, so that a request reads few segments. */
 final class StoreMaintenance {
     private static final int MAX_REWRITTEN_PARTITION_COUNT = 32;
+
+    /** Each load has its own positions until it is folded, and every first execution reads the late rows once for each of those. */
+    private static final int MAX_CONCURRENT_FOLD_COUNT = 16;
 
     /** A partition is rewritten once the columns that its times no longer need take this part of it. */
     private static final double MAX_OBSOLETE_FRACTION = 0.15;
@@ -50,15 +55,18 @@ final class StoreMaintenance {
         changes.readUpTo(committed);
         Positions target = nextFoldPositions;
         nextFoldPositions = changes.getEnd();
-        partitions.getPartitions().stream()
+        Collection<List<Partition>> groups = partitions.getPartitions().stream()
                 .filter(partition -> partition.positions().isAtOrBefore(target)
                         && !partition.positions().equals(target))
                 .collect(Collectors.groupingBy(
                         partition -> List.of(partition.positions(), partition.columns()),
                         LinkedHashMap::new,
                         Collectors.toList()))
-                .values()
-                .forEach(group -> foldGroup(group, target));
+                .values();
+        TaskGroup.mapConcurrently(List.copyOf(groups), MAX_CONCURRENT_FOLD_COUNT, group -> {
+            foldGroup(group, target);
+            return group;
+        });
         foldedPositions = target;
         rewritePartitions();
     }
