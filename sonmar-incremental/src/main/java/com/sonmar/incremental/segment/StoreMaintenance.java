@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -8,7 +9,6 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.time.Duration;
 import java.util.ArrayList;
-import com.sonmar.common.concurrent.TaskGroup;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -114,7 +114,7 @@ abstract class StoreFixture {
 
     void checkQuery(String sql, Positions positions, Function<CacheRequest.Delta, CacheResult> evaluator) {
         tables.checkQuery(sql, NOW, positions, (cut, fragment) -> {
-            if (!fragment.table().name().equals("orders")) {
+            if (fragment.table().name().equals("stores")) {
                 return tables.scanTable(cut, fragment);
             }
             ViewPlan plan = ViewPlan.create(fragment).orElseThrow();
