@@ -101,6 +101,19 @@ public final class ObjectStore implements AutoCloseable {
         }
     }
 
+    /** Returns whether an object exists. It must not be empty. */
+    public boolean hasObject(String location) {
+        try {
+            readRange(location, 0, 1);
+            return true;
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.UNDEFINED_FILE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** Reads {@code length} bytes from {@code offset}, all of which the object must have. */
     public byte[] readRange(String location, long offset, int length) {
         return readRange(location, offset, length, body -> readBytes(body, length));

@@ -72,6 +72,7 @@ import java.util.stream.IntStream;
 
 /** The worker role. It holds only what it can recompute from the log and the archive. */
 public final class WorkerNode implements RoleService {
+    private static final Duration CHUNK_ERASURE_INTERVAL = Duration.ofMinutes(30);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     private static final Duration OWNERSHIP_INTERVAL = Duration.ofMillis(200);
     private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -218,6 +219,8 @@ public final class WorkerNode implements RoleService {
                 Loops.repeatUntilInterrupted("The worker's maintenance", MAINTENANCE_INTERVAL, node::runMaintenance));
         node.threads.execute(() -> Loops.repeatUntilInterrupted(
                 "The isolation check", ISOLATION_CHECK_INTERVAL, node.isolation::updateIsolation));
+        node.threads.execute(() -> Loops.repeatUntilInterrupted(
+                "The erasure of deleted files' chunks", CHUNK_ERASURE_INTERVAL, () -> node.columnCache.eraseDeletedFiles(node.store)));
         if (context.self().role() == Role.WORKER) {
             node.threads.execute(node.followers);
             node.threads.execute(() -> Loops.repeatUntilInterrupted(

@@ -6,6 +6,7 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.LocalChunks;
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.RowGroupSize;
 import com.sonmar.archive.StoredColumns;
@@ -26,8 +27,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +145,16 @@ public final class ColumnCache implements AutoCloseable {
             return blocks;
         }
         return isOversized(column) ? null : PackedBlocks.convertColumn(column, rowCount, MAX_CONVERTED_BYTES);
+    }
+
+    /** Overwrites the chunks on disk whose files {@code store} no longer has, since they may have erased rows. */
+    public void eraseDeletedFiles(ObjectStore store) {
+        Set<String> deletedPaths = disk.listKeys().stream()
+                .map(LocalChunks.Key::path)
+                .distinct()
+                .filter(path -> !store.hasObject(path))
+                .collect(Collectors.toSet());
+        disk.eraseEntries(key -> deletedPaths.contains(key.path()));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package com.sonmar.archive.cache;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -11,7 +14,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +28,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,11 +107,15 @@ final class DiskCache<K> implements AutoCloseable {
                 transferBytes(entry, bytes, file::write);
                 unwrittenBytes.remove(entry);
                 writePermits.release(bytes.length);
-                long previousBytes = unsyncedBytes.getAndAdd(bytes.length);
-                if (previousBytes < SYNC_STEP_BYTES && previousBytes + bytes.length >= SYNC_STEP_BYTES) {
-                    syncer.execute(this::syncFile);
-                }
+                recordWrite(bytes.length);
             });
+        }
+    }
+
+    private void recordWrite(int byteCount) {
+        long previousBytes = unsyncedBytes.getAndAdd(byteCount);
+        if (previousBytes < SYNC_STEP_BYTES && previousBytes + byteCount >= SYNC_STEP_BYTES) {
+            syncer.execute(this::syncFile);
         }
     }
 
@@ -136,6 +146,43 @@ final class DiskCache<K> implements AutoCloseable {
             entries.remove(key, entry);
         }
         return null;
+    }
+
+    synchronized List<K> listKeys() {
+        return List.copyOf(entries.keySet());
+    }
+
+    /** Removes the entries that {@code isRemoved} accepts, and returns once the file has zeros outside the remaining ones. */
+    void eraseEntries(Predicate<K> isRemoved) {
+        Future<?> erasure;
+        synchronized (this) {
+            entries.keySet().removeIf(isRemoved);
+            List<Entry> remaining = List.copyOf(entries.values());
+            long endOffset = Math.min(nextPosition, capacityBytes);
+            // The writes of later entries are queued behind this task.
+            erasure = writer.submit(() -> eraseGaps(remaining, endOffset));
+        }
+        Futures.getResult(erasure);
+        syncer.execute(this::syncFile);
+    }
+
+    private void eraseGaps(List<Entry> remaining, long endOffset) {
+        RangeSet<Long> gaps = TreeRangeSet.create(List.of(Range.closedOpen(0L, endOffset)));
+        for (Entry entry : remaining) {
+            long offset = entry.position % capacityBytes;
+            gaps.remove(Range.closedOpen(offset, offset + entry.length));
+        }
+        for (Range<Long> gap : gaps.asRanges()) {
+            for (long offset = gap.lowerEndpoint(); offset < gap.upperEndpoint(); offset += MAX_TRANSFER_BYTES) {
+                byte[] bytes = new byte[(int) Math.min(MAX_TRANSFER_BYTES, gap.upperEndpoint() - offset)];
+                Entry range = new Entry(offset, bytes.length, 0);
+                // Most gaps were erased before, and a read costs the disk less.
+                if (transferBytes(range, bytes, file::read) && !Arrays.equals(bytes, new byte[bytes.length])) {
+                    transferBytes(range, new byte[bytes.length], file::write);
+                    recordWrite(bytes.length);
+                }
+            }
+        }
     }
 
     @Override

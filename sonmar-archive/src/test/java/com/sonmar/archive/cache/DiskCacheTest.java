@@ -43,6 +43,20 @@ class DiskCacheTest {
         assertThat(hitCount.get()).isBetween(1, 1900);
     }
 
+    @Test
+    void erasureKeepsTheOtherEntries(@TempDir Path directory) {
+        try (DiskCache<Integer> cache = new DiskCache<>(directory, CAPACITY_BYTES)) {
+            for (int key = 0; key < 40; key++) {
+                cache.writeEntry(key, createBytes(key));
+                cache.eraseEntries(other -> other % 2 == 0);
+            }
+            assertThat(cache.listKeys()).contains(39).allSatisfy(key -> {
+                assertThat(key).isOdd();
+                assertThat(cache.readEntry(key)).isEqualTo(createBytes(key));
+            });
+        }
+    }
+
     private static byte[] createBytes(int key) {
         Random random = new Random(key);
         byte[] bytes = new byte[1 + random.nextInt(400_000)];

@@ -180,7 +180,8 @@ public final class ChaosCommand implements Callable<Integer> {
         if (Runtime.getRuntime().availableProcessors() < MIN_OPTIMIZED_CORE_COUNT) {
             options.disableOptimizingCompiler();
         }
-        settings.forEach(options::putSetting);
+        options.putSetting("tiering.purge-delay", "5s");
+settings.forEach(options::putSetting);
         options.putSetting("cut.retention", cutRetention.toMillis() + "ms");
         return new TemporaryCluster.Options(options, parentDirectory, keepsData);
     }

@@ -30,6 +30,7 @@ final class Segment {
     private final Map<LogId, RangeSet<Long>> positionsByLog = new LinkedHashMap<>();
 
     private boolean isDamaged;
+    private boolean isAbandoned;
     private long fileBytes;
     private int endOffset = SegmentFormat.HEADER_BYTES;
 
@@ -74,6 +75,15 @@ final class Segment {
         isDamaged = true;
         lostPositions.forEach(
                 (log, positions) -> requireNonNull(positionsByLog.get(log)).removeAll(positions));
+    }
+
+    /** A segment that fills slowly gets no further entries, and its file is not reused, so that its trimmed entries leave the disk. */
+    void markAbandoned() {
+        isAbandoned = true;
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned;
     }
 
     boolean isDamaged() {

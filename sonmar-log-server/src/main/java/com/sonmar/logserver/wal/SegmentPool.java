@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -20,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * of it run out of headroom, and last the log stops growing, so that ZooKeeper on the same disk can still record a trim.
  */
 final class SegmentPool {
+    /** Bounds how long a spare file or the active segment keeps trimmed entries, which may have erased rows. */
+    static final Duration MAX_IDLE_TIME = Duration.ofMinutes(10);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
     private static final int PREALLOCATED_COUNT = 2;
     private static final long MAX_UNTOUCHED_BYTES = 32 << 20;
@@ -40,6 +45,10 @@ final class SegmentPool {
     private final WalOptions options;
     private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
     private final Deque<Integer> idsToDelete = new ArrayDeque<>();
+    
+    /** By ID, when each spare file that has earlier entries was released. */
+    private final Map<Integer, Long> releaseNanosById = new HashMap<>();
+
     private long spareBytes;
     private long usableBytes;
 
@@ -70,6 +79,7 @@ final class SegmentPool {
             return new SegmentFile(nextId++, 0);
         }
         spareBytes -= file.byteCount();
+        releaseNanosById.remove(file.id());
         return file;
     }
 
@@ -79,6 +89,7 @@ final class SegmentPool {
                         || spareBytes + file.byteCount() <= options.maxSpareBytes())) {
             spareFiles.add(file);
             spareBytes += file.byteCount();
+        releaseNanosById.put(file.id(), loop.getNanos());
         } else {
             idsToDelete.add(file.id());
         }
@@ -121,6 +132,9 @@ final class SegmentPool {
         if (!hasSpaceForSegment() && spareFiles.size() > PREALLOCATED_COUNT) {
             idsToDelete.add(acquireFile(LogKind.ENTRIES).id());
         }
+        if (hasSpaceForSegment() && spareFiles.stream().anyMatch(this::isExpired)) {
+            idsToDelete.add(acquireFile(LogKind.ENTRIES).id());
+        }
         List<Integer> deletedIds = List.copyOf(idsToDelete);
         idsToDelete.clear();
         boolean needsSpare = spareFiles.size() < PREALLOCATED_COUNT && hasSpaceForSegment();
@@ -131,6 +145,7 @@ final class SegmentPool {
                 measuredBytes -> {
                     usableBytes = measuredBytes - unmeasuredBytes;
                     spareId.ifPresent(id -> releaseFile(new SegmentFile(id, options.segmentBytes())));
+ spareId.ifPresent(releaseNanosById::remove);
                     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
                 },
                 failure -> {
@@ -140,6 +155,10 @@ final class SegmentPool {
                     spareId.ifPresent(idsToDelete::add);
                     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
                 });
+    }
+
+    private boolean isExpired(SegmentFile spare) {
+        return releaseNanosById.get(spare.id()) instanceof Long releaseNanos && loop.hasElapsed(releaseNanos, MAX_IDLE_TIME);
     }
 
     private long maintainFiles(List<Integer> deletedIds, Optional<Integer> spareId) throws IOException {

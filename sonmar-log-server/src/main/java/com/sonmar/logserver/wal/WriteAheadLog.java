@@ -84,6 +84,7 @@ public final class WriteAheadLog {
     private long queuedBytes;
     private long batchStartNanos;
     private long slowBatchNanos;
+    private long entrySegmentStartNanos;
     private @Nullable Long lastBacklogNanos;
     private boolean isWriting;
     private boolean hasWriteFailure;
@@ -244,13 +245,19 @@ public final class WriteAheadLog {
 
     private Segment selectSegment(LogKind kind, int frameBytes) {
         Segment segment = activeSegments.get(kind);
-        if (segment == null || segment.isDamaged() || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
+        if (segment != null && kind == LogKind.ENTRIES && loop.hasElapsed(entrySegmentStartNanos, SegmentPool.MAX_IDLE_TIME) && isWritable()) {
+            segment.markAbandoned();
+        }
+        if (segment == null || segment.isDamaged() || segment.isAbandoned() || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
             if (segment != null) {
                 writeSummary(segment);
             }
             SegmentPool.SegmentFile file = pool.acquireFile(kind);
             segment = new Segment(file.id(), random.nextLong(), file.byteCount());
             activeSegments.put(kind, segment);
+            if (kind == LogKind.ENTRIES) {
+                entrySegmentStartNanos = loop.getNanos();
+            }
             segments.put(file.id(), segment);
             pendingSummaries.put(file.id(), new SummaryBuilder(stateBuilderFactory, options.segmentBytes()));
         }
@@ -374,7 +381,7 @@ public final class WriteAheadLog {
                 isComplete = false;
             } else {
                 iterator.remove();
-                pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.getFileBytes()));
+                pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.isAbandoned() ? 0 : segment.getFileBytes()));
             }
         }
         return isComplete;

@@ -83,6 +83,22 @@ class ScrubTest {
         assertThat(countIntactEntries(damagedHost)).isEqualTo(2 * ENTRY_COUNT + 1);
     }
 
+    @Test
+    void trimmedEntriesLeaveAQuietDisk() {
+        Fixture fixture = new Fixture(7);
+        fixture.appendEntries();
+        for (int round = 0; round < 2; round++) {
+            fixture.scheduler.runFor(Duration.ofMinutes(11));
+            fixture.scheduler.getResult(Commits.commitPart(fixture.client, 0, 20));
+            Commits.trimToFreshCut(fixture.scheduler, fixture.client);
+        }
+        fixture.scheduler.runFor(Duration.ofMinutes(1));
+
+        for (LogHost host : fixture.cluster.hosts) {
+            assertThat(countIntactEntries(host)).isLessThan(ENTRY_COUNT);
+        }
+    }
+
     /** Counts the parts and commit records that a restart would find. */
     private static int countIntactEntries(LogHost host) {
         Set<EntryKey> keys = new HashSet<>();

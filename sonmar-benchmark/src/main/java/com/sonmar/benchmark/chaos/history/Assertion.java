@@ -8,8 +8,8 @@ public record Assertion(Subject subject, Interval interval, String request, Stri
         CATALOG,
         SCHEMA_CHANGE,
         SINGLE_CUT,
-        TRANSFER
-    }
+        TRANSFER,
+ ERASURE }
 
     @Override
     public String toString() {

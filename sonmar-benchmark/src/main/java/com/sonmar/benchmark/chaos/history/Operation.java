@@ -24,7 +24,9 @@ public record Operation(
         CATALOG(0.003),
         SCHEMA_CHANGE(0.003),
         TRANSFER(0.05),
-        TOTALS_READ(0.02);
+        TOTALS_READ(0.02),
+ERASURE(0.004),
+ERASURE_READ(0.02);
 
         private final double share;
 

@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.History;
 import com.sonmar.benchmark.chaos.history.Interval;
@@ -43,6 +44,7 @@ public final class Workload implements AutoCloseable {
     private final Writers writers;
     private final Readers readers;
     private final TransferClient transfers;
+private final ErasureClient erasures;
 
     private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
@@ -71,7 +73,8 @@ public final class Workload implements AutoCloseable {
         this.random = new Random(options.seed());
         this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
         this.transfers = new TransferClient(this.gateways, this::startTask, assertions::add);
-        this.readers = new Readers(this.gateways, options.cutRetention());
+        this.erasures = new ErasureClient(this.gateways, assertions::add);
+this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
     /** Replaces the workload's tables and starts the load. */
@@ -83,7 +86,7 @@ public final class Workload implements AutoCloseable {
         executeWithRetries(
                 "INSERT INTO %s SELECT id, 0 FROM generate_series(0, %d) AS ids(id) ON CONFLICT (id) DO NOTHING"
                         .formatted(Table.COUNTERS.getSqlName(), Writers.COUNTER_COUNT - 1));
-        for (String sql : TransferClient.listSetupStatements()) {
+        for (String sql : Iterables.concat(TransferClient.listSetupStatements(), ErasureClient.listSetupStatements())) {
             executeWithRetries(sql);
         }
         readAllTables();
@@ -134,6 +137,7 @@ public final class Workload implements AutoCloseable {
         readAllTables();
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readTotals);
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readLedger);
+gateways.sendWithRetries(random, options.recoveryTimeout(), erasures::readErasedOwners);
         return getHistory(readers.readAllEvents(random, options.recoveryTimeout()));
     }
 
@@ -230,7 +234,9 @@ public final class Workload implements AutoCloseable {
                         .runSchemaChanges(operationRandom);
             case TRANSFER -> transfers.sendTransfer(operationRandom);
             case TOTALS_READ -> gateways.sendOnce(operationRandom, transfers::readTotals);
-            case MAINTENANCE -> {
+            case ERASURE -> erasures.runOwnerLifecycle(operationRandom);
+case ERASURE_READ -> gateways.sendOnce(operationRandom, erasures::readPanel);
+case MAINTENANCE -> {
                 String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
                 Table table = Writers.pickOne(operationRandom, Table.values());
                 gateways.sendOnce(operationRandom, gateway -> callProcedure(gateway, procedure, table));
