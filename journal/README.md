@@ -23,6 +23,7 @@ Each file here records one design decision: the problem, the options with their 
 - [one-commit-write-path](one-commit-write-path.md): How conflicts, idempotency keys and small writes use one commit request.
 - [transaction-semantics](transaction-semantics.md): What commits together, what a retry does, and how a reload treats concurrent writes.
 - [erasure](erasure.md): How rows leave a table without a key, and why panels do not start again.
+- [version-column](version-column.md): Where late and partial changes are resolved, and where a deleted key keeps its version.
 - [hot-keys](hot-keys.md): How an `UPDATE` makes progress on a key that others keep changing.
 - [write-admission](write-admission.md): How a gateway queues or refuses writes beyond its capacity.
 - [delayed-log-node](delayed-log-node.md): How leadership leaves a log node that answers late, and how long failovers take on real processes.

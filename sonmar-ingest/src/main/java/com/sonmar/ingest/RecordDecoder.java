@@ -45,7 +45,8 @@ public record RecordDecoder(TableDefinition table, JsonDocumentReader.Documents 
         boolean hasDelete =
                 rows.deletes() != null && IntStream.range(0, end - start).anyMatch(rows::isDelete);
         try {
-            output.add(new RowValidator(table).validate(hasDelete ? rows : new InputRows(rows.rows(), null)));
+            output.add(new RowValidator(table)
+                    .validate(hasDelete ? rows : new InputRows(rows.rows(), null, rows.updatedColumns())));
         } catch (SonmarException e) {
             if (end - start == 1) {
                 records.rejectDocument(input.indexes()[start], e);

@@ -166,6 +166,11 @@ public record SourceCatalog(TaskServices services) {
             throw SqlState.INVALID_TABLE_DEFINITION.toException(
                     "Debezium events need a primary key, which table \"%s\" lacks", tableName);
         }
+        if (catalog.getTable(tableName).definition().isVersioned() && options.isDebezium()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "table \"%s\" has a version_column, which Debezium's deletes lack; a Debezium source orders its events itself",
+                    tableName);
+        }
         boolean hasErrorTable = catalog.findTable(getErrorTableName(name))
                 .map(TableEntry::definition)
                 .filter(table -> !table.isKeyed() && table.columns().equals(ErrorTable.COLUMNS))

@@ -220,7 +220,9 @@ public final class WorkerNode implements RoleService {
         node.threads.execute(() -> Loops.repeatUntilInterrupted(
                 "The isolation check", ISOLATION_CHECK_INTERVAL, node.isolation::updateIsolation));
         node.threads.execute(() -> Loops.repeatUntilInterrupted(
-                "The erasure of deleted files' chunks", CHUNK_ERASURE_INTERVAL, () -> node.columnCache.eraseDeletedFiles(node.store)));
+                "The erasure of deleted files' chunks",
+                CHUNK_ERASURE_INTERVAL,
+                () -> node.columnCache.eraseDeletedFiles(node.store)));
         if (context.self().role() == Role.WORKER) {
             node.threads.execute(node.followers);
             node.threads.execute(() -> Loops.repeatUntilInterrupted(

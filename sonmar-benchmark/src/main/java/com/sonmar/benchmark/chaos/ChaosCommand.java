@@ -181,7 +181,7 @@ public final class ChaosCommand implements Callable<Integer> {
             options.disableOptimizingCompiler();
         }
         options.putSetting("tiering.purge-delay", "5s");
-settings.forEach(options::putSetting);
+        settings.forEach(options::putSetting);
         options.putSetting("cut.retention", cutRetention.toMillis() + "ms");
         return new TemporaryCluster.Options(options, parentDirectory, keepsData);
     }

@@ -61,6 +61,19 @@ public record TableDefinition(
         return !primaryKey.isEmpty();
     }
 
+    /** Returns the index of the {@link TableOption#VERSION_COLUMN}. */
+    public OptionalInt findVersionColumn() {
+        return options.get(TableOption.VERSION_COLUMN) instanceof String columnId
+                ? IntStream.range(0, columns.size())
+                        .filter(index -> columns.get(index).id() == Integer.parseInt(columnId))
+                        .findFirst()
+                : OptionalInt.empty();
+    }
+
+    public boolean isVersioned() {
+        return options.containsKey(TableOption.VERSION_COLUMN);
+    }
+
     public List<DataType> getColumnTypes() {
         return columns.stream().map(Column::type).toList();
     }

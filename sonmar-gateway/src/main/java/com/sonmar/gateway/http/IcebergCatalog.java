@@ -148,7 +148,7 @@ public record IcebergCatalog(
 
     private static void putIdentifiers(ArrayNode identifiers, Catalog catalog, Schema schema) {
         catalog.listRelationNames(schema).stream()
-                .filter(name -> catalog.findTable(name).isPresent() && !StagingNames.isStagingName(name))
+                .filter(name -> catalog.findTable(name).isPresent() && !StagingNames.isHiddenName(name))
                 .forEach(name -> identifiers
                         .addObject()
                         .put("name", catalog.splitName(name).name())

@@ -55,7 +55,7 @@ record CatalogRelation(
         }
         for (TableEntry entry : catalog.getTables()) {
             TableDefinition table = entry.definition();
-            if (!StagingNames.isStagingName(table.name())) {
+            if (!StagingNames.isHiddenName(table.name())) {
                 relations.add(new CatalogRelation(
                         ObjectIds.forRelation(table.id()),
                         ObjectIds.forSchema(catalog.getSchemaOf(table.name()).id()),

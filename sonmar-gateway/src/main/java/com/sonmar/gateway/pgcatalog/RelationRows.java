@@ -7,6 +7,7 @@ import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.TypeOids;
@@ -234,8 +235,11 @@ final class RelationRows {
         if (table.timeColumn() != null) {
             options.add("time_column=" + table.columns().get(table.timeColumn()).name());
         }
-        new TreeMap<>(table.options())
-                .forEach((option, value) -> options.add(option.name().toLowerCase(Locale.ROOT) + "=" + value));
+        Map<TableOption, String> values = new TreeMap<>(table.options());
+        table.findVersionColumn()
+                .ifPresent(index -> values.put(
+                        TableOption.VERSION_COLUMN, table.columns().get(index).name()));
+        values.forEach((option, value) -> options.add(option.name().toLowerCase(Locale.ROOT) + "=" + value));
         return options;
     }
 }

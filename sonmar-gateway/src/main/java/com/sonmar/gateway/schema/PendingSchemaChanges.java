@@ -402,6 +402,7 @@ public final class PendingSchemaChanges {
                         .forEach(draft::applyEdit);
             }
         }
+        DeletedKeyEditor.followEdits(draft, permissions.catalog(), edits, endPositions);
     }
 
     /**

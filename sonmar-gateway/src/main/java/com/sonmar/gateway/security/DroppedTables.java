@@ -33,7 +33,7 @@ final class DroppedTables {
                 .flatMap(history -> Stream.concat(
                         history.retained().stream(), history.saved().stream().map(TableHistory.SavedEntry::entry)))
                 .map(TableEntry::definition)
-                .filter(table -> !StagingNames.isStagingName(table.name()))
+                .filter(table -> !StagingNames.isHiddenName(table.name()))
                 .distinct()
                 .toList();
     }

@@ -36,7 +36,7 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                         change,
                         schemas.stream()
                                 .flatMap(schema -> catalog.listRelationNames(schema).stream())
-                                .filter(name -> !StagingNames.isStagingName(name))
+                                .filter(name -> !StagingNames.isHiddenName(name))
                                 .toList(),
                         name -> schemas.contains(catalog.getSchemaOf(name)));
             }

@@ -1,5 +1,7 @@
 package com.sonmar.ingest.append;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
@@ -63,6 +65,7 @@ public final class PartBuilder {
     }
 
     public void add(InputRows rows) {
+        checkArgument(!rows.hasUpdates(), "an update of table %s lacks its stored row", table.name());
         long[] sizes = RowValidator.getRowSizes(rows.rows());
         for (int start = 0, end = 0; start < sizes.length; start = end) {
             long sliceBytes = 0;

@@ -5,12 +5,14 @@ import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,10 +24,12 @@ public final class RowValidator {
     private static final int OBJECT_VALUE_BYTES = 64;
 
     private final TableDefinition table;
+    private final int versionColumn;
     private long rowCount;
 
     public RowValidator(TableDefinition table) {
         this.table = table;
+        versionColumn = table.findVersionColumn().orElse(-1);
     }
 
     /** Returns the size of each row. It depends on the values only, not on their vectors' encoding. */
@@ -61,8 +65,11 @@ public final class RowValidator {
         return rowCount;
     }
 
-    /** Returns the rows with only the key of each delete. */
+    /** Returns the rows with only the key and the version of each delete. */
     public InputRows validate(InputRows input) {
+        if (!table.isKeyed() && (input.deletes() != null || input.hasUpdates())) {
+            throw createOperationError(input);
+        }
         InputRows rows = input.deletes() == null ? input : clearDeletedValues(input);
         for (int column = 0; column < table.columns().size(); column++) {
             checkNotNull(rows, column);
@@ -90,12 +97,16 @@ public final class RowValidator {
     private void checkNotNull(InputRows rows, int column) {
         Column definition = table.columns().get(column);
         boolean[] nulls = rows.rows().getColumn(column).nulls();
-        boolean isKey = table.primaryKey().contains(column);
-        if (nulls == null || (definition.nullable() && !isKey)) {
+        boolean isRequired = isRequired(column);
+        if (nulls == null || (definition.nullable() && !isRequired)) {
             return;
         }
         for (int row = 0; row < rows.rows().rowCount(); row++) {
-            if (nulls[row] && (isKey || !rows.isDelete(row))) {
+            if (nulls[row]
+                    && (isRequired
+                            || (rows.findUpdatedColumns(row) instanceof BitSet updated
+                                    ? updated.get(column)
+                                    : !rows.isDelete(row)))) {
                 throw SqlState.NOT_NULL_VIOLATION.toException(
                         "row %d: null value in column \"%s\" of relation \"%s\" violates not-null constraint",
                         rowCount + row + 1, definition.name(), table.name());
@@ -103,24 +114,30 @@ public final class RowValidator {
         }
     }
 
+    private SonmarException createOperationError(InputRows input) {
+        int row = IntStream.range(0, input.rows().rowCount())
+                .filter(index -> input.isDelete(index) || input.findUpdatedColumns(index) != null)
+                .findFirst()
+                .orElseThrow();
+        return SqlState.FEATURE_NOT_SUPPORTED.toException(
+                "row %d, column \"_op\", value \"%s\": table \"%s\" is append-only, because it has no primary key",
+                rowCount + row + 1, input.isDelete(row) ? "delete" : "update", table.name());
+    }
+
+    /** Returns whether every kind of row needs a value for {@code column}. */
+    private boolean isRequired(int column) {
+        return table.primaryKey().contains(column) || column == versionColumn;
+    }
+
     private InputRows clearDeletedValues(InputRows input) {
         int count = input.rows().rowCount();
-        if (!table.isKeyed()) {
-            int row = IntStream.range(0, count)
-                    .filter(input::isDelete)
-                    .findFirst()
-                    .orElseThrow();
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "row %d, column \"_op\", value \"delete\": table \"%s\" is append-only, because it has no primary key",
-                    rowCount + row + 1, table.name());
-        }
         List<Vector> columns = new ArrayList<>(input.rows().columns());
         for (int column = 0; column < columns.size(); column++) {
-            if (!table.primaryKey().contains(column)) {
+            if (!isRequired(column)) {
                 columns.set(column, clearDeletedRows(columns.get(column), input));
             }
         }
-        return new InputRows(new Batch(columns, count), input.deletes());
+        return new InputRows(new Batch(columns, count), input.deletes(), input.updatedColumns());
     }
 
     private static Vector clearDeletedRows(Vector column, InputRows input) {

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one row from each of a list of JSON documents. An invalid document does not affect the others. */
@@ -67,10 +68,12 @@ public final class JsonDocumentReader {
 
     private InputRows selectRows(InputRows all, int[] rows) {
         boolean[] deletes = new boolean[validCount];
+        @Nullable BitSet[] updatedColumns = new BitSet[validCount];
         for (int row = 0; row < validCount; row++) {
+            updatedColumns[row] = all.findUpdatedColumns(rows[row]);
             deletes[row] = all.isDelete(rows[row]);
         }
-        return new InputRows(all.rows().select(rows, validCount), deletes);
+        return new InputRows(all.rows().select(rows, validCount), deletes, updatedColumns);
     }
 
     private boolean readDocument(int index) {

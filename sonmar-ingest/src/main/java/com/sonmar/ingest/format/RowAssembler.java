@@ -16,6 +16,7 @@ import com.sonmar.functions.format.Utf8;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -39,6 +40,7 @@ final class RowAssembler {
             .map(name -> name.getBytes(StandardCharsets.UTF_8))
             .toList();
     private static final byte[] DELETE_OPERATION = "delete".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] UPDATE_OPERATION = "update".getBytes(StandardCharsets.UTF_8);
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;
     private static final int MAX_QUOTED_LENGTH = 100;
@@ -48,7 +50,17 @@ final class RowAssembler {
     private final TextFormat textFormat;
     private final Map<String, Integer> fieldsByName = new HashMap<>();
     private final VectorBuilder[] builders;
+
+    /** By column, the number of the last row that had an explicit NULL. */
+    private final long[] lastNullRows;
+
     private boolean @Nullable [] deletes;
+    private @Nullable BitSet @Nullable [] updatedColumns;
+
+    /** The columns of a header or schema, which every row names; null for JSON. */
+    private @Nullable BitSet headerColumns;
+
+    private boolean isRowUpdate;
     private boolean rowHasOperation;
     private int rowCount;
     private long byteCount;
@@ -66,6 +78,7 @@ final class RowAssembler {
         this.types = table.getColumnTypes().toArray(DataType[]::new);
         this.textFormat = new TextFormat(timeZone);
         this.builders = new VectorBuilder[types.length];
+        this.lastNullRows = new long[types.length];
         fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
         for (int column = 0; column < types.length; column++) {
             fieldsByName.put(table.columns().get(column).name(), column);
@@ -123,6 +136,9 @@ final class RowAssembler {
                         "column %s is specified more than once", quote(names.get(index)));
             }
         }
+        BitSet columns = new BitSet();
+        seen.stream().filter(field -> field >= 0).forEach(columns::set);
+        headerColumns = columns;
         return fields;
     }
 
@@ -145,6 +161,7 @@ final class RowAssembler {
             rowHasOperation = true;
         } else {
             builders[field].appendNull();
+            lastNullRows[field] = rowNumber;
         }
     }
 
@@ -207,12 +224,16 @@ final class RowAssembler {
             }
         }
         deletes = null;
+        updatedColumns = null;
         rowCount = 0;
         byteCount = 0;
         jsonbByteCount = 0;
         while (rowCount < Batch.TARGET_ROW_COUNT
                 && Math.max(byteCount, jsonbByteCount) < MAX_BATCH_BYTES
                 && source.readRow()) {
+            if (isRowUpdate) {
+                recordUpdatedColumns(convertedColumns);
+            }
             for (VectorBuilder builder : usedBuilders) {
                 if (builder.size() == rowCount) {
                     builder.appendNull();
@@ -233,7 +254,7 @@ final class RowAssembler {
                             ? builders[column].build()
                             : Batch.of(converted).slice(0, rowCount).getColumn(0));
         }
-        return new InputRows(new Batch(columns, rowCount), deletes);
+        return new InputRows(new Batch(columns, rowCount), deletes, updatedColumns);
     }
 
     SonmarException toValueError(SqlState state, int field, String value, String reason) {
@@ -264,6 +285,30 @@ final class RowAssembler {
         });
     }
 
+    /** With a header, an empty value could mean NULL or no change. */
+    private void recordUpdatedColumns(Map<Integer, Vector> convertedColumns) {
+        BitSet columns = new BitSet();
+        for (int column = 0; column < types.length; column++) {
+            if (headerColumns == null) {
+                columns.set(column, hasValue(column));
+            } else if (headerColumns.get(column)) {
+                if (convertedColumns.get(column) instanceof Vector converted
+                        ? converted.isNull(rowCount)
+                        : !hasValue(column) || lastNullRows[column] == rowNumber) {
+                    throw toValueError(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            column,
+                            "",
+                            "in an update, an empty value is ambiguous; omit the column to keep its value, or send JSON with null");
+                }
+                columns.set(column);
+            }
+        }
+        updatedColumns = updatedColumns == null ? new BitSet[Batch.TARGET_ROW_COUNT] : updatedColumns;
+        updatedColumns[rowCount] = columns;
+        isRowUpdate = false;
+    }
+
     private void setOperation(byte[] data, int start, int end) {
         rowHasOperation = true;
         if (equalsIgnoreCase(DELETE_OPERATION, data, start, end)) {
@@ -276,11 +321,15 @@ final class RowAssembler {
                 return;
             }
         }
+        if (equalsIgnoreCase(UPDATE_OPERATION, data, start, end)) {
+            isRowUpdate = true;
+            return;
+        }
         throw toValueError(
                 SqlState.INVALID_PARAMETER_VALUE,
                 OPERATION_FIELD,
                 Utf8.decode(data, start, end),
-                "expected insert, upsert or delete");
+                "expected insert, upsert, update or delete");
     }
 
     private static boolean equalsIgnoreCase(byte[] lowerCase, byte[] data, int start, int end) {

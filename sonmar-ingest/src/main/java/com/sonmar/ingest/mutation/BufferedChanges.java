@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.append.CommitRequests;
@@ -73,6 +74,13 @@ public final class BufferedChanges implements TableChanges {
 
     public long getTableId() {
         return rows.getTable().id();
+    }
+
+    /** Returns these changes, and those of the table's {@link DeletedKeys} if it has a version column. */
+    public List<TableChanges> listTableChanges() {
+        return rows.getTable().isVersioned()
+                ? List.of(this, new DeletedKeyChanges(services, this, memory))
+                : List.of(this);
     }
 
     public boolean isConditional() {

@@ -138,11 +138,17 @@ public final class BufferedRows {
         return versionsByKey.containsKey(key);
     }
 
+    /** Returns null if {@code key} is not written. */
+    @Nullable
+    KeyChange findChange(RowKey key) {
+        Version version = versionsByKey.get(key);
+        return version == null ? null : version.change();
+    }
+
     /** Returns null if {@code key} is deleted or not written. */
     @Nullable
     RowReference findRow(RowKey key) {
-        Version version = versionsByKey.get(key);
-        return version == null ? null : version.change().findNewRow();
+        return findChange(key) instanceof KeyChange change ? change.findNewRow() : null;
     }
 
     private @Nullable Version findVersionBefore(RowKey key, int writeIndex) {

@@ -12,6 +12,7 @@ import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** An evaluated {@link KeyedStatement}. It keeps its cut, at which every later evaluation reads all but the target's rows. */
 public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadVersion readVersion, List<Part> parts)
@@ -27,10 +28,33 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
         buffered.indexWrites(table);
-        statement.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
+        if (!table.isVersioned() || statement.comparesVersions()) {
+            statement.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
+        } else {
+            for (InputRows rows : evaluateVersionedChanges(statement, cut, buffered, memory)) {
+                builder.add(validator.validate(rows));
+            }
+        }
         List<Part> parts = builder.finish();
         memory.reserve(ESTIMATED_BYTES);
         return new ConditionalWrite(statement, cut, ReadVersion.of(cut.getPinnedCut(), table), parts);
+    }
+
+    private static List<InputRows> evaluateVersionedChanges(
+            KeyedStatement statement, CutEvaluator cut, BufferedRows buffered, WriteMemoryPool.Reservation memory) {
+        TableDefinition table = cut.getTable();
+        List<InputRows> changes = new ArrayList<>();
+        statement.evaluateAll(cut, buffered, rows -> {
+            memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
+            changes.add(rows);
+        });
+        changes.replaceAll(rows -> {
+            List<RowKey> keys = IntStream.range(0, rows.rows().rowCount())
+                    .mapToObj(row -> RowKey.of(table, rows.rows(), row))
+                    .toList();
+            return KeyVersions.omitStaleChanges(table, rows, KeyVersions.readVersions(cut, buffered, keys)::get);
+        });
+        return changes;
     }
 
     @Override
@@ -57,7 +81,10 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         List<InputRows> changes = new ArrayList<>();
         runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
             memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
-            changes.add(validator.validate(rows));
+            changes.add(validator.validate(
+                    !getTable().isVersioned() || statement.comparesVersions()
+                            ? rows
+                            : KeyVersions.omitStaleChanges(getTable(), rows, input::findVersion)));
         }));
         changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
     }

@@ -79,7 +79,7 @@ public final class CutEvaluator implements AutoCloseable {
         return pendingTables;
     }
 
-    TableDefinition getTable() {
+    public TableDefinition getTable() {
         return table;
     }
 

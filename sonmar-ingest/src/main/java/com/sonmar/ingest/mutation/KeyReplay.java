@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a transaction's conditional writes to one table again, in order, on the keys whose stored rows have changed. A key's
@@ -47,6 +48,23 @@ final class KeyReplay {
 
     /** Receives each key that was evaluated again and whose last write is conditional, while it has its new row. */
     interface Listener extends Consumer<PendingKey> {}
+
+    /** What some keys have at a cut. */
+    private record StoredKeys(Map<RowKey, RowReference> rows, Map<RowKey, Long> deletedVersions) {}
+
+    /** The outputs of the writes that were evaluated again so far. */
+    private record ReplayInput(TableDefinition table, Map<RowKey, PendingKey> keys)
+            implements KeyedStatement.InputLookup {
+        @Override
+        public @Nullable RowReference apply(RowKey key) {
+            return requireNonNull(keys.get(key)).findOutputRow();
+        }
+
+        @Override
+        public @Nullable Long findVersion(RowKey key) {
+            return table.isVersioned() ? requireNonNull(keys.get(key)).findOutputVersion(table) : null;
+        }
+    }
 
     KeyReplay(BufferedRows rows, PendingTables pendingTables, ReplayLimits limits, WriteMemoryPool.Reservation memory) {
         table = rows.getWrites().lastEntry().getValue().getTable();
@@ -104,9 +122,9 @@ final class KeyReplay {
      */
     void replayKeys(PinnedCut freshCut, List<PendingKey> keys, boolean expectsFewChanges, Listener listener) {
         readOriginalInputs(keys, expectsFewChanges);
-        forEachRowBatch(() -> freshCut, keys, (batchKeys, rows) -> {
+        forEachRowBatch(() -> freshCut, keys, (batchKeys, stored) -> {
             try (WriteMemoryPool.Reservation batchMemory = memory.createChild()) {
-                replayBatch(batchKeys, rows, batchMemory).stream()
+                replayBatch(batchKeys, stored, batchMemory).stream()
                         .filter(key -> key.getEndIndex() == PendingKey.NO_END_INDEX)
                         .forEach(listener);
             }
@@ -133,37 +151,40 @@ final class KeyReplay {
                         write.runAtOwnCut(() -> forEachRowBatch(
                                 write.cut()::getPinnedCut,
                                 writtenKeys,
-                                (batchKeys, rows) -> batchKeys.forEach(key -> key.setInput(rows.get(key.getKey())))));
+                                (batchKeys, stored) -> batchKeys.forEach(key -> key.setInput(
+                                        stored.rows.get(key.getKey()), stored.deletedVersions.get(key.getKey())))));
                     }
                 });
     }
 
     /** Passes each of {@code keys} to {@code consumer} once, with rows of bounded size, and then releases its rows. */
     private void forEachRowBatch(
-            Supplier<PinnedCut> cut,
-            List<PendingKey> keys,
-            BiConsumer<List<PendingKey>, Map<RowKey, RowReference>> consumer) {
+            Supplier<PinnedCut> cut, List<PendingKey> keys, BiConsumer<List<PendingKey>, StoredKeys> consumer) {
         Map<RowKey, PendingKey> pendingByKey = Maps.uniqueIndex(keys, PendingKey::getKey);
         List<RowKey> rowKeys = Lists.transform(keys, PendingKey::getKey);
         EvaluationServices services = writes.firstEntry().getValue().cut().getServices();
-        new StoredRowReader(CutEvaluator.createReader(services, table, pendingTables, cut))
+        CutEvaluator reader = CutEvaluator.createReader(services, table, pendingTables, cut);
+        Map<RowKey, Long> deletedVersions =
+                table.isVersioned() ? KeyVersions.readDeletedVersions(reader, rowKeys) : Map.of();
+        new StoredRowReader(reader)
                 .forEachRowBatch(rowKeys, rowKeys, readsHiddenColumns, memory, (batchRowKeys, rows) -> {
                     List<PendingKey> batchKeys = batchRowKeys.stream()
                             .map(key -> requireNonNull(pendingByKey.get(key)))
                             .toList();
-                    consumer.accept(batchKeys, rows);
+                    consumer.accept(batchKeys, new StoredKeys(rows, deletedVersions));
                     batchKeys.forEach(PendingKey::releaseRows);
                 });
     }
 
     /** Returns those of {@code keys} that were evaluated again. */
     private Collection<PendingKey> replayBatch(
-            List<PendingKey> keys, Map<RowKey, RowReference> rows, WriteMemoryPool.Reservation batchMemory) {
+            List<PendingKey> keys, StoredKeys stored, WriteMemoryPool.Reservation batchMemory) {
         Map<RowKey, PendingKey> staleKeys = new LinkedHashMap<>();
         List<List<Integer>> reportedIndexes = new ArrayList<>();
         for (PendingKey key : keys) {
-            RowReference row = rows.get(key.getKey());
-            if (key.hasInput(row)) {
+            RowReference row = stored.rows.get(key.getKey());
+            Long deletedVersion = stored.deletedVersions.get(key.getKey());
+            if (key.hasInput(row, deletedVersion)) {
                 continue;
             }
             if (forbidsReplay(key)) {
@@ -175,7 +196,7 @@ final class KeyReplay {
             staleKeys.put(key.getKey(), key);
             reportedIndexes.add(listReportedIndexes(key));
             addToRowCounts(key, -1);
-            key.restartFrom(row);
+            key.restartFrom(row, deletedVersion);
         }
         if (!staleKeys.isEmpty()) {
             writes.forEach((writeIndex, write) -> replayWrite(writeIndex, write, staleKeys, batchMemory));
@@ -201,7 +222,7 @@ final class KeyReplay {
         if (!keys.isEmpty()) {
             write.evaluateKeys(
                     keys,
-                    key -> requireNonNull(staleKeys.get(key)).findOutputRow(),
+                    new ReplayInput(write.getTable(), staleKeys),
                     batchMemory,
                     (key, change) -> requireNonNull(staleKeys.get(key)).addChange(writeIndex, change));
         }

@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 /** A write whose rows depend on the current rows of their keys: UPDATE, DELETE or ON CONFLICT. */
 public interface KeyedStatement {
     /** The row of each key before a statement, or null if the key has none. */
-    interface InputLookup extends Function<RowKey, @Nullable RowReference> {}
+    interface InputLookup extends Function<RowKey, @Nullable RowReference> {
+        /** In a table with a version column, returns the version of the key's row or of its last delete, if it has either. */
+        default @Nullable Long findVersion(RowKey key) {
+            return null;
+        }
+    }
 
     /** Outputs at most one change for each key. {@code buffered} hides the rows that its keys have at the cut. */
     void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output);
@@ -30,4 +35,9 @@ public interface KeyedStatement {
 
     /** Returns whether the input rows of {@link #evaluateKeys} must end with {@link CutEvaluator#HIDDEN_COLUMNS}. */
     boolean readsHiddenColumns();
+
+    /** Returns whether it leaves out the changes whose version is below that of their key. */
+    default boolean comparesVersions() {
+        return false;
+    }
 }

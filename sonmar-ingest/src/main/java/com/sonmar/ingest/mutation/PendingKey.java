@@ -26,6 +26,9 @@ final class PendingKey {
     /** Replaces {@code inputRow} after {@link #releaseRows}. */
     private @Nullable HashCode inputDigest;
 
+    /** The version of the delete that has left the key without {@code inputRow}, in a table with a version column. */
+    private @Nullable Long deletedVersion;
+
     /** {@code writeIndexes} is not empty. */
     PendingKey(RowKey key, RowReference keyColumns, List<Integer> writeIndexes, int endIndex) {
         this.key = key;
@@ -60,7 +63,8 @@ final class PendingKey {
     }
 
     /** Records the row that the evaluation started from; null if the key had none. */
-    void setInput(@Nullable RowReference row) {
+    void setInput(@Nullable RowReference row, @Nullable Long newDeletedVersion) {
+        deletedVersion = newDeletedVersion;
         hasKnownInput = true;
         inputRow = row;
         inputDigest = null;
@@ -76,13 +80,15 @@ final class PendingKey {
     }
 
     /** Returns whether the evaluation is known to have started from a row with the values of {@code row}. Requires released rows. */
-    boolean hasInput(@Nullable RowReference row) {
-        return hasKnownInput && Objects.equals(inputDigest, row == null ? null : row.computeDigest());
+    boolean hasInput(@Nullable RowReference row, @Nullable Long otherDeletedVersion) {
+        return hasKnownInput
+                && Objects.equals(deletedVersion, otherDeletedVersion)
+                && Objects.equals(inputDigest, row == null ? null : row.computeDigest());
     }
 
     /** Discards the evaluation, and starts another one from {@code row}. */
-    void restartFrom(@Nullable RowReference row) {
-        setInput(row);
+    void restartFrom(@Nullable RowReference row, @Nullable Long newDeletedVersion) {
+        setInput(row, newDeletedVersion);
         writeIndexes = new ArrayList<>(1);
         lastChange = null;
     }
@@ -97,6 +103,13 @@ final class PendingKey {
     @Nullable
     RowReference findOutputRow() {
         return lastChange == null ? inputRow : lastChange.findNewRow();
+    }
+
+    /** Returns the version after the changes since {@link #restartFrom}. {@code table} has a version column. */
+    @Nullable
+    Long findOutputVersion(TableDefinition table) {
+        RowReference row = lastChange == null ? inputRow : lastChange.toReference();
+        return row == null ? deletedVersion : KeyVersions.findVersion(table, row);
     }
 
     /** Returns the net change since {@link #restartFrom}. If no write has matched, it writes the stored row or its absence again. */

@@ -55,7 +55,9 @@ public final class StatementCombiner {
     }
 
     public static boolean acceptsWrite(ConditionalWrite write) {
-        return write.getRowCount() == 1 && write.statement().readsOnlyOwnRows();
+        return write.getRowCount() == 1
+                && !write.getTable().isVersioned()
+                && write.statement().readsOnlyOwnRows();
     }
 
     /** Returns the row count of {@code write}, which is a whole transaction. {@code commitAlone} commits it unless its key is busy. */

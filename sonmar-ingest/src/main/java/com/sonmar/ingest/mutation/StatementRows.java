@@ -120,7 +120,10 @@ public final class StatementRows {
             throw SqlState.INVALID_COLUMN_REFERENCE.toException(
                     "table \"%s\" has no primary key matching the ON CONFLICT specification", table.name());
         }
-        return command.readsTargetRows() || (checksUpserts && action != null && table.isKeyed())
+        if (table.isVersioned() && action == null) {
+            return new RowLoad(table, source, memory);
+        }
+        return command.readsTargetRows() || table.isVersioned() || (checksUpserts && action != null && table.isKeyed())
                 ? new InsertOnConflict(table, source, requireNonNull(action), memory)
                 : null;
     }

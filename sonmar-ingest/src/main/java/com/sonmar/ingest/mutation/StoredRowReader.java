@@ -2,6 +2,7 @@ package com.sonmar.ingest.mutation;
 
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.append.WriteMemoryPool;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the rows that keys have at a cut. Their size is unknown until they are read, so it holds a bounded number of bytes. */
 final class StoredRowReader {
@@ -39,6 +41,24 @@ final class StoredRowReader {
             }
         });
         return storedKeys;
+    }
+
+    /** Returns the value of {@code column}, which is held as an integer and is never NULL, for those of {@code keys} that have a row. */
+    Map<RowKey, Long> readIntegers(List<RowKey> keys, int column) {
+        List<Integer> keyColumns =
+                IntStream.range(0, table.primaryKey().size()).boxed().toList();
+        Map<RowKey, Long> values = new HashMap<>();
+        scanKeys(
+                keys,
+                Stream.concat(table.primaryKey().stream(), Stream.of(column)).toList(),
+                keyColumns,
+                rows -> {
+                    long[] integers = ((LongVector) rows.getColumn(keyColumns.size())).values();
+                    for (int row = 0; row < rows.rowCount(); row++) {
+                        values.put(RowKey.of(table, keyColumns, rows, row), integers[row]);
+                    }
+                });
+        return values;
     }
 
     /**

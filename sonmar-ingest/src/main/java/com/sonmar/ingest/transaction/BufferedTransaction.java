@@ -19,11 +19,13 @@ import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.append.PartBuilder;
 import com.sonmar.ingest.append.WriteAdmission;
 import com.sonmar.ingest.append.WriteMemoryPool;
+import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
 import com.sonmar.ingest.mutation.ErasingWrite;
 import com.sonmar.ingest.mutation.PendingTables;
 import com.sonmar.ingest.mutation.RowListEvaluator;
+import com.sonmar.ingest.mutation.RowLoad;
 import com.sonmar.ingest.mutation.StatementCombiner;
 import com.sonmar.ingest.mutation.StatementRows;
 import com.sonmar.log.CommitCondition;
@@ -100,7 +102,7 @@ final class BufferedTransaction implements WriteTransaction {
         try {
             history.addWrite(
                     switch (command) {
-                        case WriteCommand.Rows rows -> addValidatedRows(rows);
+                        case WriteCommand.Rows rows -> addValidatedRows(rows, cut);
                         case WriteCommand.Load _ -> addConstantRows(command, options, key, cut);
                         case WriteCommand.Insert insert
                         when CutEvaluator.isConstant(insert.source())
@@ -275,15 +277,26 @@ final class BufferedTransaction implements WriteTransaction {
         permit.close();
     }
 
-    private StatementHistory.Write addValidatedRows(WriteCommand.Rows command) {
+    private StatementHistory.Write addValidatedRows(WriteCommand.Rows command, CutEvaluator cut) {
         PartBuilder builder =
                 context.services().createPartBuilder(command.table(), WriteMemoryPool.createUnlimitedReservation());
         buffer.addRows(stepCount, command.table(), builder);
-        command.batches().forEach(builder::add);
+        LoadSink sink = new LoadSink(command.table(), builder, buffer.getMemory());
+        command.batches().forEach(sink);
         long rowCount = command.batches().stream()
                 .mapToLong(batch -> batch.rows().rowCount())
                 .sum();
-        return createWrite(rowCount, WriteDigest.of(rowCount), false);
+        return sink.findLoad() instanceof RowLoad load
+                ? addRowLoad(load, WriteDigest.of(rowCount), cut)
+                : createWrite(rowCount, WriteDigest.of(rowCount), false);
+    }
+
+    /** A retry reports the recorded row count, since its own rows may have become stale. */
+    private StatementHistory.Write addRowLoad(RowLoad load, WriteDigest digest, CutEvaluator cut) {
+        history.lookUpKeys(cut::getCut);
+        OptionalLong recordedCount = history.findRecordedRowCount(stepCount, digest);
+        long rowCount = buffer.addRowLoad(stepCount, load, cut).getRowCount();
+        return createWrite(recordedCount.orElse(rowCount), digest, false);
     }
 
     /** A retry has the same row count, so only a failure needs a lookup of the key. */
@@ -292,16 +305,22 @@ final class BufferedTransaction implements WriteTransaction {
         TableDefinition table = command.table();
         LegacyWrite legacy = key == null ? null : LegacyWrite.findWrite(context.getLog(), key);
         PartBuilder builder;
-        if (legacy == null) {
+        if (legacy == null
+                && command instanceof WriteCommand.Load load
+                && !(load.format() instanceof InputFormat.Copy)) {
+            builder = context.services().createPartBuilder(table, buffer.getMemory());
+            buffer.addRows(stepCount, table, builder);
+        } else if (legacy == null) {
             builder = buffer.openRows(stepCount, table);
         } else {
             builder = context.services().createPartBuilder(table, legacy.getRoutingSeed(), buffer.getMemory());
             buffer.addRows(stepCount, table, builder);
         }
         ConstantRows rows = new ConstantRows(command, options, legacy != null);
+        LoadSink sink = new LoadSink(table, builder, buffer.getMemory());
         long rowCount;
         try {
-            rowCount = rows.readRows(builder, cut, permit, buffer.getMemory());
+            rowCount = rows.readRows(sink, cut, permit, buffer.getMemory());
         } catch (SonmarException e) {
             if (key == null
                     || !INPUT_ERROR_CODES.matcher(e.getState().getCode()).matches()
@@ -314,6 +333,9 @@ final class BufferedTransaction implements WriteTransaction {
                     ? history.findRecordedRowCount(stepCount, rows.getDigest(key))
                     : legacy.findRowCount(rows.findRequestDigest(), null);
             return createWrite(recordedCount.orElseThrow(() -> e), rows.getDigest(key), legacy != null);
+        }
+        if (sink.findLoad() instanceof RowLoad load && legacy == null) {
+            return addRowLoad(load, rows.getDigest(key), cut);
         }
         OptionalLong legacyCount =
                 legacy == null ? OptionalLong.empty() : legacy.findRowCount(rows.findRequestDigest(), builder.finish());

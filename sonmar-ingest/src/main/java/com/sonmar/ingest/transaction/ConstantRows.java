@@ -12,7 +12,6 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.append.LoadReader;
-import com.sonmar.ingest.append.PartBuilder;
 import com.sonmar.ingest.append.WriteAdmission;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputFormat;
@@ -46,14 +45,17 @@ final class ConstantRows {
                 : null;
     }
 
-    /** Adds the validated rows to {@code builder}, and returns their count. */
+    /** Passes the validated rows to {@code sink}, and returns their count. */
     long readRows(
-            PartBuilder builder, CutEvaluator cut, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
+            Consumer<InputRows> sink,
+            CutEvaluator cut,
+            WriteAdmission.Permit permit,
+            WriteMemoryPool.Reservation memory) {
         Consumer<InputRows> output = rows -> {
             if (input == null || hasKey()) {
                 rowsHash = WriteDigest.combineRows(rowsHash, rows);
             }
-            builder.add(rows);
+            sink.accept(rows);
         };
         return command instanceof WriteCommand.Load load
                 ? new LoadReader(

@@ -109,7 +109,14 @@ record TransactionCommit(
         LongFunction<Map<String, byte[]>> createOutcomes = contentVersion -> history.hasKeys()
                 ? history.encodeOutcomes(contentVersion, listWrittenTableIds(tables), getRowCounts(tables))
                 : Map.of();
-        history.recordKnownOutcomes(new CommitRunner(context, tables, terms, createOutcomes).runCommit());
+        history.recordKnownOutcomes(new CommitRunner(
+                        context,
+                        tables.stream()
+                                .flatMap(table -> table.listTableChanges().stream())
+                                .toList(),
+                        terms,
+                        createOutcomes)
+                .runCommit());
         return getRowCounts(tables);
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.erasure.ErasureRequest;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -18,6 +19,7 @@ import com.sonmar.ingest.mutation.EvaluationServices;
 import com.sonmar.ingest.mutation.KeyedStatement;
 import com.sonmar.ingest.mutation.OverlaidScan;
 import com.sonmar.ingest.mutation.PendingTables;
+import com.sonmar.ingest.mutation.RowLoad;
 import com.sonmar.ingest.mutation.StatementRows;
 import com.sonmar.ingest.mutation.TargetScan;
 import com.sonmar.ingest.mutation.UnconditionalWrite;
@@ -100,6 +102,11 @@ final class WriteBuffer {
         BufferedRows rows = getRows(overlaid.table());
         ConditionalWrite write;
         if (TargetScan.readsBufferedHiddenColumns(overlaid, rows, cut)) {
+            if (overlaid.table().isVersioned()) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "cannot read hidden columns of table \"%s\", which has a version column and uncommitted writes",
+                        overlaid.table().name());
+            }
             // Only an overlaid scan has the hidden columns of buffered rows, so it replaces the target's. That rules
             // out a replay.
             WriteCommand command =
@@ -112,6 +119,16 @@ final class WriteBuffer {
         } else {
             write = ConditionalWrite.evaluateStatement(statement, cut, rows, memory);
         }
+        rows.addWrite(stepIndex, write);
+        return write;
+    }
+
+    /** Evaluates {@code load}, which has all rows of its step. It replaces those that the step has added so far. */
+    ConditionalWrite addRowLoad(int stepIndex, RowLoad load, CutEvaluator cut) {
+        openWrite = null;
+        BufferedRows rows = getRows(cut.getTable());
+        rows.rollBackTo(stepIndex);
+        ConditionalWrite write = ConditionalWrite.evaluateStatement(load, cut, rows, memory);
         rows.addWrite(stepIndex, write);
         return write;
     }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.ingest.format.InputRows;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Identifies a write, or a sequence of them, in two ways. A retry must match in one. The values are stored.
@@ -29,6 +31,9 @@ record WriteDigest(long request, long rows) {
         long combined = hash;
         for (int row = 0; row < rowHashes.length; row++) {
             combined = combineHashes(combined, input.isDelete(row) ? ~rowHashes[row] : rowHashes[row]);
+            if (input.findUpdatedColumns(row) instanceof BitSet columns) {
+                combined = combineHashes(combined, Arrays.hashCode(columns.toLongArray()));
+            }
         }
         return combined;
     }

@@ -45,7 +45,7 @@ final class SegmentPool {
     private final WalOptions options;
     private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
     private final Deque<Integer> idsToDelete = new ArrayDeque<>();
-    
+
     /** By ID, when each spare file that has earlier entries was released. */
     private final Map<Integer, Long> releaseNanosById = new HashMap<>();
 
@@ -89,7 +89,7 @@ final class SegmentPool {
                         || spareBytes + file.byteCount() <= options.maxSpareBytes())) {
             spareFiles.add(file);
             spareBytes += file.byteCount();
-        releaseNanosById.put(file.id(), loop.getNanos());
+            releaseNanosById.put(file.id(), loop.getNanos());
         } else {
             idsToDelete.add(file.id());
         }
@@ -145,7 +145,7 @@ final class SegmentPool {
                 measuredBytes -> {
                     usableBytes = measuredBytes - unmeasuredBytes;
                     spareId.ifPresent(id -> releaseFile(new SegmentFile(id, options.segmentBytes())));
- spareId.ifPresent(releaseNanosById::remove);
+                    spareId.ifPresent(releaseNanosById::remove);
                     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
                 },
                 failure -> {
@@ -158,7 +158,8 @@ final class SegmentPool {
     }
 
     private boolean isExpired(SegmentFile spare) {
-        return releaseNanosById.get(spare.id()) instanceof Long releaseNanos && loop.hasElapsed(releaseNanos, MAX_IDLE_TIME);
+        return releaseNanosById.get(spare.id()) instanceof Long releaseNanos
+                && loop.hasElapsed(releaseNanos, MAX_IDLE_TIME);
     }
 
     private long maintainFiles(List<Integer> deletedIds, Optional<Integer> spareId) throws IOException {

@@ -245,10 +245,16 @@ public final class WriteAheadLog {
 
     private Segment selectSegment(LogKind kind, int frameBytes) {
         Segment segment = activeSegments.get(kind);
-        if (segment != null && kind == LogKind.ENTRIES && loop.hasElapsed(entrySegmentStartNanos, SegmentPool.MAX_IDLE_TIME) && isWritable()) {
+        if (segment != null
+                && kind == LogKind.ENTRIES
+                && loop.hasElapsed(entrySegmentStartNanos, SegmentPool.MAX_IDLE_TIME)
+                && isWritable()) {
             segment.markAbandoned();
         }
-        if (segment == null || segment.isDamaged() || segment.isAbandoned() || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
+        if (segment == null
+                || segment.isDamaged()
+                || segment.isAbandoned()
+                || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
             if (segment != null) {
                 writeSummary(segment);
             }
@@ -381,7 +387,8 @@ public final class WriteAheadLog {
                 isComplete = false;
             } else {
                 iterator.remove();
-                pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.isAbandoned() ? 0 : segment.getFileBytes()));
+                pool.releaseFile(
+                        new SegmentPool.SegmentFile(segment.id, segment.isAbandoned() ? 0 : segment.getFileBytes()));
             }
         }
         return isComplete;

@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.execution.plan.PlanNode;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 
 /** Validates a CREATE TABLE. */
 final class CreateTableBinder {
-    static final List<String> FIXED_OPTION_NAMES = List.of("buckets", "bucket_key", "time_column");
+    static final List<String> FIXED_OPTION_NAMES = List.of("buckets", "bucket_key", "time_column", "version_column");
 
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
@@ -209,6 +210,7 @@ final class CreateTableBinder {
         int bucketCount = TableDefinition.DEFAULT_BUCKET_COUNT;
         List<Integer> bucketKey = primaryKey;
         Integer timeColumn = null;
+        Map<TableOption, String> fixedOptions = Map.of();
         Set<String> optionNames = new HashSet<>();
         List<Option> otherOptions = new ArrayList<>();
         for (Option option : node.options()) {
@@ -219,11 +221,17 @@ final class CreateTableBinder {
                 case "buckets" -> bucketCount = parseBucketCount(option);
                 case "bucket_key" -> bucketKey = resolveBucketKey(option, primaryKey);
                 case "time_column" -> timeColumn = resolveTimeColumn(option);
+                case "version_column" -> {
+                    Column column = columns.get(resolveVersionColumn(option, primaryKey));
+                    columns.set(columns.indexOf(column), new Column(column.id(), column.name(), column.type(), false));
+                    fixedOptions = Map.of(TableOption.VERSION_COLUMN, Integer.toString(column.id()));
+                }
                 default -> otherOptions.add(option);
             }
         }
         TableDefinition table = new TableDefinition(
-                0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn);
+                        0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn)
+                .withOptions(fixedOptions);
         for (Option option : otherOptions) {
             table = TableAlterations.setOption(table, option.name(), option.value());
         }
@@ -338,6 +346,19 @@ final class CreateTableBinder {
         DataType type = node.columns().get(column).type();
         if (!TIME_KINDS.contains(type.kind())) {
             throw createOptionError(option, "the column has type " + type + ", not date, timestamp or timestamptz");
+        }
+        return column;
+    }
+
+    private int resolveVersionColumn(Option option, List<Integer> primaryKey) {
+        int column = resolveColumn(toIdentifier(option, option.value()), option.name());
+        DataType type = node.columns().get(column).type();
+        if (primaryKey.isEmpty() || primaryKey.contains(column)) {
+            throw createOptionError(option, "the table needs a primary key, and the column must not be a part of it");
+        }
+        if (!TIME_KINDS.contains(type.kind()) && !Numerics.isInteger(type.kind())) {
+            throw createOptionError(
+                    option, "the column has type " + type + ", not an integer, date, timestamp or timestamptz");
         }
         return column;
     }

@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,9 +63,12 @@ public final class TableAlterations {
     public static TableDefinition dropColumn(TableDefinition table, int index) {
         List<Column> columns = new ArrayList<>(table.columns());
         String name = columns.remove(index).name();
-        if (isKeyColumn(table, index) || Objects.equals(table.timeColumn(), index) || columns.isEmpty()) {
+        if (isKeyColumn(table, index)
+                || Objects.equals(table.timeColumn(), index)
+                || isVersionColumn(table, index)
+                || columns.isEmpty()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot drop column \"%s\" of table \"%s\": it is a key column, the time column or the only column",
+                    "cannot drop column \"%s\" of table \"%s\": it is a key column, the time column, the version column or the only column",
                     name, table.name());
         }
         return table.withColumns(columns);
@@ -78,6 +82,10 @@ public final class TableAlterations {
                     column.name(), column.type(), type);
         }
         CreateTableBinder.checkColumnType(new Identifier(0, column.name()), type);
+        if (table.isVersioned() && isKeyColumn(table, index) && !type.equals(column.type())) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "cannot widen key column \"%s\" of a table with a version_column", column.name());
+        }
         if (isKeyColumn(table, index)
                 && type.getRepresentation() != column.type().getRepresentation()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -93,6 +101,9 @@ public final class TableAlterations {
         if (table.primaryKey().contains(index)) {
             throw SqlState.INVALID_TABLE_DEFINITION.toException("column \"%s\" is in a primary key", column.name());
         }
+        if (isVersionColumn(table, index)) {
+            throw SqlState.INVALID_TABLE_DEFINITION.toException("column \"%s\" is the version column", column.name());
+        }
         return table.withColumns(
                 replaceColumn(table.columns(), index, new Column(column.id(), column.name(), column.type(), true)));
     }
@@ -101,7 +112,7 @@ public final class TableAlterations {
     public static TableDefinition setOption(TableDefinition table, String name, @Nullable String value) {
         if (CreateTableBinder.FIXED_OPTION_NAMES.contains(name)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "table option %s cannot be changed, because it determines where rows are stored", name);
+                    "table option %s cannot be changed, because it determines which rows are stored, or where", name);
         }
         TableOption option = Stream.of(TableOption.values())
                 .filter(candidate -> candidate.getSqlName().equals(name))
@@ -112,6 +123,7 @@ public final class TableAlterations {
                         Stream.concat(
                                         CreateTableBinder.FIXED_OPTION_NAMES.stream(),
                                         Stream.of(TableOption.values()).map(TableOption::getSqlName))
+                                .distinct()
                                 .collect(Collectors.joining(", "))));
         try {
             if (value != null && option == TableOption.RETENTION) {
@@ -149,6 +161,10 @@ public final class TableAlterations {
                                         && target.precision() > source.precision());
                     default -> false;
                 };
+    }
+
+    private static boolean isVersionColumn(TableDefinition table, int index) {
+        return table.findVersionColumn().equals(OptionalInt.of(index));
     }
 
     private static boolean isKeyColumn(TableDefinition table, int index) {

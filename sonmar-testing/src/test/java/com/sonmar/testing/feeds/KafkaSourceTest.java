@@ -87,6 +87,33 @@ class KafkaSourceTest extends KafkaFixture {
         assertRejectedCountIsExact(name);
     }
 
+    @Test
+    void recordsApplyInTheOrderOfTheirVersions() throws Exception {
+        broker.createTopic("versioned", 1);
+        cluster.execute(
+                "CREATE TABLE versioned (id bigint PRIMARY KEY, v int, a text, b text) WITH (version_column = 'v')");
+        createSource("versioned", "");
+        broker.sendValues(
+                "versioned",
+                0,
+                "{\"id\": 1, \"v\": 2, \"a\": \"a\", \"b\": \"b\"}",
+                "{\"_op\": \"delete\", \"id\": 2, \"v\": 2}");
+        waitForRecords("versioned", 2);
+        broker.sendValues(
+                "versioned",
+                0,
+                "{\"id\": 1, \"v\": 1}",
+                "{\"id\": 2, \"v\": 1}",
+                "{\"_op\": \"update\", \"id\": 1, \"v\": \"invalid\"}",
+                "{\"_op\": \"update\", \"id\": 1, \"a\": \"A\"}",
+                "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
+        waitForRecords("versioned", 7);
+
+        assertThat(queryText("SELECT * FROM versioned")).isEqualTo("1 3 a B");
+        assertThat(queryText("SELECT kafka_offset, sqlstate FROM versioned_errors ORDER BY 1"))
+                .isEqualTo("4 22P02; 5 23502");
+    }
+
     /** Every second column refuses the values. */
     @Test
     void aRecordIsLoadedOrRejectedOnceBesideColumnSwaps() throws Exception {

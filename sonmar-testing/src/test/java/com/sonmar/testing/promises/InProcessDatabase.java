@@ -37,6 +37,7 @@ final class InProcessDatabase implements AutoCloseable {
     final Archive archive;
     final SqlClient client;
     final int sqlPort;
+    final String httpAddress;
 
     private final InProcessCluster cluster;
     private final Map<String, String> endpoints;
@@ -61,6 +62,7 @@ final class InProcessDatabase implements AutoCloseable {
         log = RemoteLogClient.start(node.rpcClient(), node.metadata(), node.settings());
         archive = new Archive(new ObjectStore(new Settings(endpoints)));
         sqlPort = gateway.getContext().getSqlAddress().getPort();
+        httpAddress = gateway.getContext().self().httpAddress().toString();
         client = openClient();
     }
 

@@ -9,7 +9,9 @@ public record Assertion(Subject subject, Interval interval, String request, Stri
         SCHEMA_CHANGE,
         SINGLE_CUT,
         TRANSFER,
- ERASURE }
+        ERASURE,
+        VERSION
+    }
 
     @Override
     public String toString() {

@@ -25,8 +25,9 @@ public record Operation(
         SCHEMA_CHANGE(0.003),
         TRANSFER(0.05),
         TOTALS_READ(0.02),
-ERASURE(0.004),
-ERASURE_READ(0.02);
+        ERASURE(0.004),
+        ERASURE_READ(0.02),
+        VERSIONED_KEY(0.01);
 
         private final double share;
 

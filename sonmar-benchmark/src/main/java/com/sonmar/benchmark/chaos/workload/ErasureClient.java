@@ -22,7 +22,9 @@ final class ErasureClient {
     private static final String TABLE = "chaos_erasures";
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
     private static final String CUT_EXPIRED = "72000";
-    private static final String PANEL = "SELECT coalesce(sum(amount), 0), count(*) %% 2, count(*), coalesce(sum(abs(amount)), 0) FROM %s WHERE at > now() - interval '30 days'".formatted(TABLE);
+    private static final String PANEL =
+            "SELECT coalesce(sum(amount), 0), count(*) %% 2, count(*), coalesce(sum(abs(amount)), 0) FROM %s WHERE at > now() - interval '30 days'"
+                    .formatted(TABLE);
 
     private final Gateways gateways;
     private final Consumer<Assertion> assertions;
@@ -46,11 +48,19 @@ final class ErasureClient {
     void runOwnerLifecycle(Random random) throws SQLException {
         String owner = UUID.randomUUID().toString();
         String query = "SELECT pair, amount FROM %s WHERE owner = '%s' ORDER BY 1, 2".formatted(TABLE, owner);
-        sendWrite(random, 4, "INSERT INTO %s SELECT '%s', pair, now() - pair * interval '3 days', sign * (pair + 1) FROM generate_series(0, 1) pair, (VALUES (1), (-1)) signs(sign)"
-                .formatted(TABLE, owner));
-        String token = gateways.sendWithRetries(random, RETRY_TIMEOUT, gateway -> gateway.runInSession(
-                statement -> Gateway.queryLines(statement, "SELECT sonmar.current_cut()").getFirst()));
-        sendWrite(random, 2, "UPDATE %s SET amount = 3 * amount WHERE owner = '%s' AND pair = 1".formatted(TABLE, owner));
+        sendWrite(
+                random,
+                4,
+                "INSERT INTO %s SELECT '%s', pair, now() - pair * interval '3 days', sign * (pair + 1) FROM generate_series(0, 1) pair, (VALUES (1), (-1)) signs(sign)"
+                        .formatted(TABLE, owner));
+        String token = gateways.sendWithRetries(
+                random,
+                RETRY_TIMEOUT,
+                gateway ->
+                        gateway.runInSession(statement -> Gateway.queryLines(statement, "SELECT sonmar.current_cut()")
+                                .getFirst()));
+        sendWrite(
+                random, 2, "UPDATE %s SET amount = 3 * amount WHERE owner = '%s' AND pair = 1".formatted(TABLE, owner));
         sendWrite(random, 2, "DELETE FROM %s WHERE owner = '%s' AND pair = 0".formatted(TABLE, owner));
         erasedOwners.add(owner);
         gateways.sendWithRetries(random, RETRY_TIMEOUT, gateway -> checkQuery(gateway, query, "1,-6 1,6"));
@@ -74,7 +84,8 @@ final class ErasureClient {
             String token = Gateway.queryLines(statement, "SHOW sonmar.last_cut").getFirst();
             addAssertion(startMicros, "the sum and the unpaired rows at " + token, "0,0,", answer.substring(0, 4));
             statement.execute("SET sonmar.cache = off");
-            String scanned = Gateway.queryLines(statement, addCutHint(PANEL, token)).getFirst();
+            String scanned =
+                    Gateway.queryLines(statement, addCutHint(PANEL, token)).getFirst();
             statement.execute("RESET sonmar.cache");
             return addAssertion(startMicros, PANEL + " at " + token, scanned, answer);
         });
@@ -85,18 +96,27 @@ final class ErasureClient {
         Set<String> expectedOwners = Set.copyOf(erasedOwners);
         long startMicros = Micros.readClock();
         Set<String> storedOwners = Set.copyOf(gateway.runInSession(statement -> Gateway.queryLines(
-                statement, "SELECT owner FROM %s GROUP BY 1 HAVING count(*) = 2 AND min(amount) = -6 AND max(amount) = 6".formatted(TABLE))));
-        return addAssertion(startMicros, "the erased owners with other rows on " + gateway, "", String.join(",", Sets.difference(expectedOwners, storedOwners)));
+                statement,
+                "SELECT owner FROM %s GROUP BY 1 HAVING count(*) = 2 AND min(amount) = -6 AND max(amount) = 6"
+                        .formatted(TABLE))));
+        return addAssertion(
+                startMicros,
+                "the erased owners with other rows on " + gateway,
+                "",
+                String.join(",", Sets.difference(expectedOwners, storedOwners)));
     }
 
     /** Retries {@code sql} with an idempotency key until it is acknowledged. */
     private void sendWrite(Random random, int expectedRowCount, String sql) throws SQLException {
         long startMicros = Micros.readClock();
         String key = UUID.randomUUID().toString();
-        int rowCount = gateways.sendWithRetries(random, RETRY_TIMEOUT, gateway -> gateway.runInSession(statement -> {
-            statement.execute("SET sonmar.idempotency_key = '%s'".formatted(key));
-            return statement.executeUpdate(sql);
-        }));
+        int rowCount = gateways.sendWithRetries(
+                random,
+                RETRY_TIMEOUT,
+                gateway -> gateway.runInSession(statement -> {
+                    statement.execute("SET sonmar.idempotency_key = '%s'".formatted(key));
+                    return statement.executeUpdate(sql);
+                }));
         addAssertion(startMicros, sql, Integer.toString(expectedRowCount), Integer.toString(rowCount));
     }
 
@@ -107,7 +127,8 @@ final class ErasureClient {
     }
 
     private boolean addAssertion(long startMicros, String request, String expected, String actual) {
-        assertions.accept(new Assertion(Assertion.Subject.ERASURE, Interval.endNow(startMicros), request, expected, actual));
+        assertions.accept(
+                new Assertion(Assertion.Subject.ERASURE, Interval.endNow(startMicros), request, expected, actual));
         return expected.equals(actual);
     }
 

@@ -108,8 +108,11 @@ public final class Gateway implements AutoCloseable {
 
     /** Posts JSON Lines and returns the reported row count. */
     long postEvents(Table table, String body, @Nullable String idempotencyKey) throws SQLException {
-        HttpRequest.Builder request =
-                createPost("/v1/tables/" + table.getSqlName() + "/events", "application/x-ndjson", body);
+        return postEvents(table.getSqlName(), body, idempotencyKey);
+    }
+
+    long postEvents(String tableName, String body, @Nullable String idempotencyKey) throws SQLException {
+        HttpRequest.Builder request = createPost("/v1/tables/" + tableName + "/events", "application/x-ndjson", body);
         if (idempotencyKey != null) {
             request.header("Idempotency-Key", idempotencyKey);
         }

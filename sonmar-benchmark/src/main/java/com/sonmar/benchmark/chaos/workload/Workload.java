@@ -44,7 +44,7 @@ public final class Workload implements AutoCloseable {
     private final Writers writers;
     private final Readers readers;
     private final TransferClient transfers;
-private final ErasureClient erasures;
+    private final ErasureClient erasures;
 
     private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
@@ -74,7 +74,7 @@ private final ErasureClient erasures;
         this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
         this.transfers = new TransferClient(this.gateways, this::startTask, assertions::add);
         this.erasures = new ErasureClient(this.gateways, assertions::add);
-this.readers = new Readers(this.gateways, options.cutRetention());
+        this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
     /** Replaces the workload's tables and starts the load. */
@@ -86,7 +86,10 @@ this.readers = new Readers(this.gateways, options.cutRetention());
         executeWithRetries(
                 "INSERT INTO %s SELECT id, 0 FROM generate_series(0, %d) AS ids(id) ON CONFLICT (id) DO NOTHING"
                         .formatted(Table.COUNTERS.getSqlName(), Writers.COUNTER_COUNT - 1));
-        for (String sql : Iterables.concat(TransferClient.listSetupStatements(), ErasureClient.listSetupStatements())) {
+        for (String sql : Iterables.concat(
+                TransferClient.listSetupStatements(),
+                ErasureClient.listSetupStatements(),
+                VersionClient.listSetupStatements())) {
             executeWithRetries(sql);
         }
         readAllTables();
@@ -137,7 +140,7 @@ this.readers = new Readers(this.gateways, options.cutRetention());
         readAllTables();
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readTotals);
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readLedger);
-gateways.sendWithRetries(random, options.recoveryTimeout(), erasures::readErasedOwners);
+        gateways.sendWithRetries(random, options.recoveryTimeout(), erasures::readErasedOwners);
         return getHistory(readers.readAllEvents(random, options.recoveryTimeout()));
     }
 
@@ -235,8 +238,9 @@ gateways.sendWithRetries(random, options.recoveryTimeout(), erasures::readErased
             case TRANSFER -> transfers.sendTransfer(operationRandom);
             case TOTALS_READ -> gateways.sendOnce(operationRandom, transfers::readTotals);
             case ERASURE -> erasures.runOwnerLifecycle(operationRandom);
-case ERASURE_READ -> gateways.sendOnce(operationRandom, erasures::readPanel);
-case MAINTENANCE -> {
+            case ERASURE_READ -> gateways.sendOnce(operationRandom, erasures::readPanel);
+            case VERSIONED_KEY -> new VersionClient(gateways, assertions::add).runKeyLifecycle(operationRandom);
+            case MAINTENANCE -> {
                 String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
                 Table table = Writers.pickOne(operationRandom, Table.values());
                 gateways.sendOnce(operationRandom, gateway -> callProcedure(gateway, procedure, table));

@@ -1,0 +1,26 @@
+# Late and partial changes
+
+## Problem
+
+Version 2 followed by version 1 left version 1, and a JSON row with two fields set the others to NULL.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Compare versions where changes supersede rows: in the tails and in tiering | Rejected. A new row is visible at once today, and its lookup in old files may be deferred. With versions, no refresh could show it before that lookup. Partial rows would need a merge in every reader. |
+| Filter the parts at the commit | Rejected. A transaction would read its own stale rows, and a large load would be resolved whole again after each conflict. |
+| Evaluate at a cut and commit on the condition of unchanged keys, as `ON CONFLICT` does | **Chosen.** The log keeps only whole, winning rows, so no reader changes. The writer pays for a read of its keys. |
+
+## Deletes
+
+A deleted key must keep its version. A marked row in the table itself would reach Iceberg readers, so the versions go to a hidden keyed table, in the same commit. That table needs no condition:
+each commit that writes it also writes the key in the first table. Its rows are derived from the last change of each key after every replay. Deriving them from every delete would be wrong:
+a large write keeps a stale delete staged and overrides it, and its version would replace the higher one of the concurrent delete.
+
+A replay compares the deleted version as well as the row. Otherwise "no row, then no row" would hide a concurrent delete.
+
+## An update of a key without a row
+
+It changes nothing. Inserting the named columns would revive a deleted key as a fragment, and could violate `NOT NULL` after a Kafka record has passed validation. Neither choice makes
+partial changes independent of their order; that needs a version for each column.

@@ -1,0 +1,86 @@
+package com.sonmar.ingest.mutation;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.schema.DeletedKeys;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and compares the versions of keys in a table with a version column. A deleted key has the version of its delete. */
+final class KeyVersions {
+    private KeyVersions() {}
+
+    /** Returns the versions that {@code keys} have after the {@code buffered} writes. A key that never had a row is absent. */
+    static Map<RowKey, Long> readVersions(CutEvaluator cut, BufferedRows buffered, Collection<RowKey> keys) {
+        TableDefinition table = cut.getTable();
+        List<RowKey> unwrittenKeys =
+                keys.stream().filter(key -> !buffered.hasKey(key)).toList();
+        Map<RowKey, Long> versions = new StoredRowReader(cut).readIntegers(unwrittenKeys, getColumn(table));
+        versions.putAll(readDeletedVersions(
+                cut,
+                unwrittenKeys.stream().filter(key -> !versions.containsKey(key)).toList()));
+        for (RowKey key : keys) {
+            if (buffered.findChange(key) instanceof KeyChange change
+                    && findVersion(table, change.toReference()) instanceof Long version) {
+                versions.put(key, version);
+            }
+        }
+        return versions;
+    }
+
+    /** Returns the versions of the last deletes of {@code keys} at {@code cut}. */
+    static Map<RowKey, Long> readDeletedVersions(CutEvaluator cut, List<RowKey> keys) {
+        long tableId = cut.getTable().id();
+        if (keys.isEmpty() || cut.getPendingTables().emptiedIds().contains(tableId)) {
+            return Map.of();
+        }
+        return cut.getPinnedCut()
+                .getCatalog()
+                .findTable(DeletedKeys.toTableId(tableId))
+                .map(TableEntry::definition)
+                .map(deleted -> new StoredRowReader(CutEvaluator.createReader(
+                                cut.getServices(), deleted, PendingTables.NONE, cut::getPinnedCut))
+                        .readIntegers(keys, deleted.primaryKey().size()))
+                .orElse(Map.of());
+    }
+
+    /** Returns null for the delete of a SQL statement before {@link #omitStaleChanges}. */
+    static @Nullable Long findVersion(TableDefinition table, RowReference row) {
+        return (Long) row.batch().getColumn(getColumn(table)).getObject(row.row());
+    }
+
+    /** Returns those of {@code changes}, which have distinct keys, that are not below their key's version. A delete without one takes that. */
+    static InputRows omitStaleChanges(
+            TableDefinition table, InputRows changes, Function<RowKey, @Nullable Long> currentVersions) {
+        int column = getColumn(table);
+        Batch rows = changes.rows();
+        VectorBuilder versions = new VectorBuilder(table.getColumnType(column), rows.rowCount());
+        int[] keptRows = new int[rows.rowCount()];
+        boolean[] deletes = new boolean[rows.rowCount()];
+        int count = 0;
+        for (int row = 0; row < rows.rowCount(); row++) {
+            Long current = currentVersions.apply(RowKey.of(table, rows, row));
+            Long version = findVersion(table, new RowReference(rows, row));
+            if (version == null || current == null || version >= current) {
+                versions.appendObject(version == null && changes.isDelete(row) ? current : version);
+                deletes[count] = changes.isDelete(row);
+                keptRows[count++] = row;
+            }
+        }
+        List<Vector> columns = new ArrayList<>(rows.select(keptRows, count).columns());
+        columns.set(column, versions.build());
+        return new InputRows(new Batch(columns, count), changes.deletes() == null ? null : deletes);
+    }
+
+    private static int getColumn(TableDefinition table) {
+        return table.findVersionColumn().orElseThrow();
+    }
+}

@@ -1,0 +1,246 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.DeletedKeys;
+import java.io.StringReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** The table option {@code version_column}, and {@code "_op": "update"}. */
+class VersionColumnTest extends TwoSessionFixture {
+    private static final String JSON = "application/x-ndjson";
+
+    @BeforeEach
+    void createOrders() throws SQLException {
+        first.execute("""
+                DROP TABLE IF EXISTS t, plain;
+                CREATE TABLE t (id int PRIMARY KEY, v bigint, a text, b text) WITH (version_column = 'v', buckets = 4);
+                CREATE TABLE plain (id int PRIMARY KEY, a text, b text NOT NULL)""");
+    }
+
+    @Test
+    void highestVersionWinsOnEveryPath() throws Exception {
+        assertThat(first.execute("INSERT INTO t VALUES (1, 2, 'new', 'x'), (1, 1, 'old', 'x'), (2, 5, 'first', 'x')"))
+                .isEqualTo(2);
+        first.execute("CALL sonmar.tier('t')");
+        assertThat(first.execute("INSERT INTO t VALUES (1, 1, 'old', 'x')")).isZero();
+        assertThat(first.execute("INSERT INTO t SELECT id, v - 1, 'old', b FROM t"))
+                .isZero();
+        assertThat(
+                        first.execute(
+                                "INSERT INTO t VALUES (1, 1, 'old', 'x') ON CONFLICT (id) DO UPDATE SET v = excluded.v, a = excluded.a, b = excluded.b"))
+                .isZero();
+        assertThat(first.execute("UPDATE t SET v = 3, b = 'y'")).isOne();
+        assertThat(first.connection()
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader("1,2,old,x\n2,5,tie,x\n")))
+                .isOne();
+        assertThat(postEvents("t", "text/csv", "id,v,a,b\n2,4,old,x\n3,1,only,x\n"))
+                .isEqualTo("200 {\"rows\":1}");
+
+        assertRows("t", "1:3:new:y 2:5:tie:x 3:1:only:x");
+        first.assertFails("23502", "INSERT INTO t (id) VALUES (9)");
+    }
+
+    @Test
+    void deleteKeepsEarlierVersionsOut() throws Exception {
+        first.execute("INSERT INTO t VALUES (1, 5, 'a', 'x'), (2, 5, 'a', 'x'), (3, 5, 'a', 'x')");
+        postEvents("t", JSON, """
+                {"_op": "delete", "id": 1, "v": 4}
+                {"_op": "delete", "id": 2, "v": 7}
+                {"_op": "delete", "id": 4, "v": 7}""");
+        first.execute("DELETE FROM t WHERE id = 3; CALL sonmar.tier('t'); CALL sonmar.compact('t')");
+        postEvents("t", JSON, "{\"_op\": \"delete\", \"id\": 2, \"v\": 1}");
+
+        assertThat(first.execute("INSERT INTO t VALUES (2, 6, 'late', 'x'), (3, 4, 'late', 'x')"))
+                .isZero();
+        assertThat(first.execute("INSERT INTO t VALUES (4, 6, 'late', 'x') ON CONFLICT DO NOTHING"))
+                .isZero();
+        assertRows("t", "1:5:a:x");
+        first.execute("INSERT INTO t VALUES (2, 7, 'tie', 'x')");
+        assertRows("t", "1:5:a:x 2:7:tie:x");
+        assertThat(postEvents("t", JSON, "{\"_op\": \"delete\", \"id\": 1}"))
+                .startsWith("400")
+                .contains("column \\\"v\\\"");
+
+        first.execute("TRUNCATE t; INSERT INTO t VALUES (3, 1, 'again', 'x')");
+        first.execute("INSERT INTO t VALUES (4, 1, 'again', 'x')");
+        assertRows("t", "3:1:again:x 4:1:again:x");
+    }
+
+    @Test
+    void transactionSeesItsOwnVersions() throws SQLException {
+        first.execute("""
+                BEGIN; DROP TABLE t; CREATE TABLE t (id text PRIMARY KEY, at timestamptz) WITH (version_column = 'at', time_column = 'at');
+                INSERT INTO t VALUES ('a', '2024-02-01'), ('b', '2024-02-01'); INSERT INTO t VALUES ('a', '2024-01-01');
+                DELETE FROM t WHERE id = 'b'; INSERT INTO t VALUES ('b', '2024-01-01')""");
+        String query = "(SELECT id, extract(month FROM at) FROM t) t";
+        assertThat(formatRows(first, query)).isEqualTo("a:2");
+        first.execute("COMMIT");
+        first.execute("INSERT INTO t VALUES ('b', '2024-01-15'); CALL sonmar.tier('t')");
+
+        assertRows(query, "a:2");
+    }
+
+    @Test
+    void concurrentDeleteFailsAReportedInsertOfAnEarlierVersion() throws Exception {
+        first.execute("BEGIN");
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'x')");
+        postEvents("t", JSON, "{\"_op\": \"delete\", \"id\": 1, \"v\": 2}");
+
+        first.assertFails("40001", "COMMIT");
+        assertRows("t", "");
+    }
+
+    /** The larger requests stay staged after a conflict, and further rows override theirs. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3000})
+    void concurrentRequestsEndAtTheHighestVersion(int keyCount) throws SQLException {
+        int maxVersion = 24;
+        List<Integer> versions =
+                new ArrayList<>(IntStream.rangeClosed(1, maxVersion).boxed().toList());
+        Collections.shuffle(versions, new Random(keyCount));
+        TaskGroup.mapConcurrently(
+                versions,
+                6,
+                version -> assertThat(postEvents(
+                                "t",
+                                JSON,
+                                IntStream.range(0, keyCount)
+                                        .mapToObj(id -> "{\"_op\": \"%s\", \"id\": %d, \"v\": %d, \"a\": \"%s\"}"
+                                                .formatted(
+                                                        (id + version) % 3 == 0 ? "delete" : "upsert",
+                                                        id,
+                                                        version,
+                                                        UUID.randomUUID()
+                                                                .toString()
+                                                                .repeat(12)))
+                                        .collect(Collectors.joining("\n"))))
+                        .startsWith("200"));
+
+        assertThat(first.execute("INSERT INTO t SELECT i, %d FROM generate_series(0, %d) i"
+                        .formatted(maxVersion - 1, keyCount - 1)))
+                .isZero();
+        assertRows("(SELECT count(*), min(v), min(id % 3) FROM t) t", keyCount * 2 / 3 + ":" + maxVersion + ":1");
+    }
+
+    @Test
+    void updateChangesOnlyTheNamedColumns() throws SQLException {
+        first.execute("INSERT INTO plain VALUES (1, 'a', 'b'), (2, 'a', 'b'), (3, 'a', 'b')");
+
+        assertThat(postEvents("plain", JSON, """
+                {"id": 4, "a": "a", "b": "b"}
+                {"_op": "update", "id": 1, "a": null}
+                {"_op": "update", "id": 4, "a": "A"}
+                {"_op": "update", "id": 4, "b": "B"}
+                {"_op": "delete", "id": 3}
+                {"_op": "update", "id": 3, "b": "B"}
+                {"_op": "update", "id": 5, "b": "B"}""")).isEqualTo("200 {\"rows\":3}");
+        assertThat(postEvents("plain", "text/csv", "_op,id,b\nupdate,2,B\n")).startsWith("200");
+        assertThat(postEvents("plain", "text/csv", "_op,id,a,b\nupdate,2,,C\n"))
+                .startsWith("400")
+                .contains("ambiguous");
+        assertThat(postEvents("plain", JSON, "{\"_op\": \"update\", \"id\": 1, \"b\": null}"))
+                .startsWith("400")
+                .contains("23502");
+        assertRows("plain", "1:null:b 2:a:B 4:A:B");
+    }
+
+    @Test
+    void updateAfterManyWholeRowsKeepsThem() throws SQLException {
+        String rows = IntStream.range(0, 20_000)
+                .mapToObj("{\"id\": %d, \"b\": \"b\"}\n"::formatted)
+                .collect(Collectors.joining());
+
+        assertThat(postEvents("plain", JSON, rows + "{\"_op\": \"update\", \"id\": 7, \"a\": \"a\"}"))
+                .isEqualTo("200 {\"rows\":20000}");
+        assertRows("(SELECT count(b), count(a) FROM plain) t", "20000:1");
+    }
+
+    @Test
+    void updateOfAnEarlierVersionIsSkipped() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 3, 'a', 'b')");
+
+        postEvents("t", JSON, """
+                {"_op": "update", "id": 1, "v": 2, "a": "stale"}
+                {"_op": "update", "id": 1, "v": 4, "b": "B"}""");
+        assertRows("t", "1:4:a:B");
+    }
+
+    @Test
+    void concurrentUpdatesOfTwoColumnsKeepBoth() throws SQLException {
+        first.execute("INSERT INTO plain VALUES (1, '0', '0')");
+
+        TaskGroup.mapConcurrently(
+                List.of("a", "b"),
+                2,
+                column -> IntStream.rangeClosed(1, 30)
+                        .mapToObj(value -> postEvents(
+                                "plain",
+                                JSON,
+                                "{\"_op\": \"update\", \"id\": 1, \"%s\": \"%d\"}".formatted(column, value)))
+                        .toList());
+        assertRows("plain", "1:30:30");
+    }
+
+    @Test
+    void retryReportsTheFirstRowCount() throws SQLException {
+        String insert = "SET sonmar.idempotency_key = 'first'; INSERT INTO t VALUES (1, 1, 'a', 'b')";
+        first.execute(insert);
+        first.execute("INSERT INTO t VALUES (1, 2, 'a', 'b')");
+
+        first.execute("SET sonmar.idempotency_key = 'first'");
+        assertThat(first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')")).isOne();
+        assertRows("t", "1:2:a:b");
+    }
+
+    @Test
+    void refusesDefinitionsWithoutAnOrder() throws SQLException {
+        first.assertFails("22023", "CREATE TABLE other (v int) WITH (version_column = 'v')");
+        first.assertFails("22023", "CREATE TABLE other (id int PRIMARY KEY, v text) WITH (version_column = 'v')");
+        first.assertFails("0A000", "ALTER TABLE t DROP COLUMN v");
+        first.assertFails("0A000", "ALTER TABLE t RESET (version_column)");
+        first.assertFails("42P16", "ALTER TABLE t ALTER COLUMN v DROP NOT NULL");
+        first.execute(
+                "ALTER TABLE t RENAME COLUMN v TO revision; INSERT INTO t VALUES (1, 2, 'a', 'b'), (1, 1, 'old', 'b')");
+        assertRows("t", "1:2:a:b");
+        assertRows("(SELECT relname FROM pg_class WHERE relname LIKE '%deleted_keys%') t", "");
+
+        first.execute("DROP TABLE t");
+        assertThat(database.node.metadata().getCatalogStore().readLatest().getTables())
+                .noneMatch(table -> DeletedKeys.isTableId(table.definition().id()));
+    }
+
+    /** Returns the status and the body of the reply. */
+    private static String postEvents(String table, String contentType, String body) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + database.httpAddress + "/v1/tables/" + table + "/events"))
+                .header("Content-Type", contentType)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpResponse<String> response =
+                    Futures.getResult(client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+            return response.statusCode() + " " + response.body().strip();
+        }
+    }
+}
