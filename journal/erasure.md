@@ -27,6 +27,8 @@ A statement whose count the client has not seen then runs again under the lease;
 A `DELETE` by time would list billions of identities. The workers count its rows instead, with the highest offset in each bucket, and then count all rows from the earliest to the latest of
 those times. Equal counts prove that the statement selects a range, whatever its predicate is. The files within the range are dropped unread, and the offsets spare the rows that arrive after the cut.
 
+The snapshot of an `UPDATE` has its deletes but not its new rows, which are in the log. I had missed that this shows half a transaction to Iceberg readers. The REST catalog now tiers first, as it does after a reload.
+
 ## Panels
 
 An import discards the views and partitions of its times. One customer's rows span all times, so that rule would make each erasure a cold start. The commit therefore copies up to 1M rows to a file beside the table.
@@ -34,6 +36,9 @@ An import discards the views and partitions of its times. One customer's rows sp
 Define the new content at *any* log positions as the old content minus that copy, as a signed multiset. A row that lies beyond the positions counts as -1 until the log adds it. Then every
 change set stays valid. A view subtracts the aggregate of the copy in its next step, and a partition takes it as a removal segment, which the next rewrite cancels by value. Append-only segments have no
 identity column; adding one would cost memory on every table.
+
+The first version of that cancellation passed its tests and was wrong: `EncodedBatch.selectRows` overwrites its index array, and I read the array again. The fault test's new stream found it
+in its first run, once a worker died and the standby started a view from its partitions. Steps of an existing view never read those rows.
 
 Cubes and summaries cannot subtract a minimum, so they lose the affected times and days, and compute them again.
 

@@ -86,6 +86,7 @@ public sealed interface SnapshotChange {
             List<IntegerRange> days,
             @Nullable List<ArchiveFile> rowFiles,
             long rowCount,
+            boolean hasLoggedRows,
             @Nullable String userName,
             Instant time)
             implements SnapshotChange {

@@ -156,6 +156,7 @@ final class SnapshotWriter {
                             erasure.time().toEpochMilli(),
                             erasure.userName(),
                             erasure.rowCount(),
+                            erasure.hasLoggedRows(),
                             delta,
                             null,
                             null));

@@ -2,19 +2,29 @@ package com.sonmar.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.erasure.ArchiveEraser;
+import com.sonmar.archive.erasure.ErasureRequest;
+import com.sonmar.archive.erasure.ErasureWriter;
+import com.sonmar.archive.erasure.RowIdentities;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -65,6 +75,54 @@ class IcebergReaderTest {
             assertThat(fallingIdCount)
                     .as("random snapshot IDs below their parent's")
                     .isPositive();
+        }
+    }
+
+    @Test
+    void erasedRowsAreAbsentBeforeAndAfterThePurge(@TempDir Path directory) throws IOException {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            TableDefinition table = fixture.createTable(
+                    List.of(
+                            new Column(1, "id", DataType.BIGINT, false),
+                            new Column(2, "amount", DataType.BIGINT, true)),
+                    List.of(),
+                    null);
+            fixture.appendChanges(table, Batch.of(LongVector.of(1, 2, 3), LongVector.of(10, 20, 30)), null);
+            fixture.tierTable(table);
+            TableEntry head = fixture.readHead(table);
+            RowIdentities rows = new RowIdentities(table);
+            ArchiveEraser eraser = ArchiveEraser.create(fixture.metadata, fixture.archive, fixture.maintenance);
+            for (ArchiveFile file : fixture.archive.loadSnapshot(head).planFiles(ScanBounds.ALL)) {
+                eraser.reader()
+                        .readLiveRows(
+                                table,
+                                file,
+                                List.of(0, HiddenColumn.ROW_IDENTITY.getIndex()),
+                                batch -> IntStream.range(0, batch.rowCount())
+                                        .filter(row -> batch.getColumn(0)
+                                                .getObject(row)
+                                                .equals(2L))
+                                        .forEach(row -> rows.addRow(
+                                                (Long) batch.getColumn(1).getObject(row), Long.MIN_VALUE)));
+            }
+            try (TaskLease lease = eraser.acquireLease(table, Duration.ofMinutes(1))) {
+                ErasureWriter writer =
+                        new ErasureWriter(eraser, new ErasureRequest(head, List.of(), rows, false, null), lease);
+                writer.writeSnapshot(fixture.metadata.getCatalogStore().readLatest());
+                fixture.metadata
+                        .getCatalogStore()
+                        .commitArchive(
+                                table.id(),
+                                _ -> true,
+                                head.archive(),
+                                writer.findPointer(head).orElseThrow(),
+                                lease,
+                                true);
+            }
+
+            assertThat(readWithIceberg(fixture, fixture.readHead(table))).isEqualTo(Map.of(1L, 10L, 3L, 30L));
+            fixture.maintenance.compact(table.id());
+            assertThat(readWithIceberg(fixture, fixture.readHead(table))).isEqualTo(Map.of(1L, 10L, 3L, 30L));
         }
     }
 

@@ -122,6 +122,7 @@ public final class ErasureWriter {
                 matches.stream().flatMap(match -> match.days().stream()).toList(),
                 rowFiles,
                 request.rows().getRowCount(),
+                request.hasLoggedRows(),
                 request.userName(),
                 eraser.metadata().getClock().instant());
     }

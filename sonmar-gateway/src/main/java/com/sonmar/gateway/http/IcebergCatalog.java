@@ -8,6 +8,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.PublishedMetadata;
+import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Schema;
@@ -27,7 +28,10 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,8 +39,7 @@ import java.util.regex.Pattern;
  * The read operations of the Iceberg REST catalog protocol, under {@code /iceberg}. A table's snapshot is that of a fresh
  * cut, so its files stay for {@code cut.retention}. Readers bring their own object-store credentials.
  */
-public record IcebergCatalog(
-        SessionServices services, LogReader log, Archive archive, String objectPrefix, Settings settings) {
+public final class IcebergCatalog {
     static final String PATH_PREFIX = "/iceberg/";
     private static final int MAX_ROUND_COUNT = 10;
 
@@ -49,6 +52,27 @@ public record IcebergCatalog(
             "GET /v1/{prefix}/namespaces/{namespace}/tables",
             "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
             "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
+
+    private final SessionServices services;
+    private final LogReader log;
+    private final Archive archive;
+    private final String objectPrefix;
+    private final Settings settings;
+
+    /** By table ID, the last replacement of rows that this process has seen archived whole. */
+    private final Map<Long, Replacement> archivedReplacements = new ConcurrentHashMap<>();
+
+    /** An erasure whose transaction has also written rows to its table, as an UPDATE does. */
+    private record Replacement(long truncateVersion, long sequenceNumber) {}
+
+    public IcebergCatalog(
+            SessionServices services, LogReader log, Archive archive, String objectPrefix, Settings settings) {
+        this.services = services;
+        this.log = log;
+        this.archive = archive;
+        this.objectPrefix = objectPrefix;
+        this.settings = settings;
+    }
 
     HttpReply serveRequest(User user, String method, URI uri) {
         if (!method.equals("GET") && !method.equals("HEAD")) {
@@ -163,23 +187,40 @@ public record IcebergCatalog(
                         .findTable(name)
                         .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
                 services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
-                if (!needsFirstRound(table, cut.getCut().positions())) {
+                Optional<Replacement> replacement = findLastReplacement(table)
+                        .filter(last -> !last.equals(
+                                archivedReplacements.get(table.definition().id())));
+                if (!needsRound(table, replacement.isPresent(), cut.getCut().positions())) {
+                    replacement.ifPresent(
+                            last -> archivedReplacements.put(table.definition().id(), last));
                     putMetadata(body, table);
                     return;
                 }
                 services.maintenanceClient()
                         .tier(table.definition().id(), cut.getCut().positions());
+                replacement.ifPresent(
+                        last -> archivedReplacements.put(table.definition().id(), last));
             }
             services.cutResolver().publish(services.catalogStore().readLatest().getVersion());
         }
         throw SqlState.SERIALIZATION_FAILURE.toException(
-                "table \"%s\" was reloaded after each of %d tiering rounds", name, MAX_ROUND_COUNT);
+                "table \"%s\" was reloaded or updated after each of %d tiering rounds", name, MAX_ROUND_COUNT);
     }
 
-    /** The first rows may belong to the transaction that has created, truncated or renamed the table, which was then never empty. */
-    private boolean needsFirstRound(TableEntry table, List<Long> positions) {
+    private Optional<Replacement> findLastReplacement(TableEntry table) {
+        return archive.loadErasures(table).entries().reversed().stream()
+                .filter(ErasureLog.Entry::hasLoggedRows)
+                .findFirst()
+                .map(entry -> new Replacement(table.definition().truncateVersion(), entry.sequenceNumber()));
+    }
+
+    /**
+     * Returns whether the log may have rows of a transaction that the snapshot shows in part. The first rows may belong to the one that has
+     * created, truncated or renamed the table, which was then never empty.
+     */
+    private boolean needsRound(TableEntry table, boolean hasNewReplacement, List<Long> positions) {
         LogCoverage coverage = archive.loadCoverage(table);
-        return !coverage.hasRows()
+        return (hasNewReplacement || !coverage.hasRows())
                 && TableLogReader.hasRowChanges(log, table.definition(), coverage.positions(), positions);
     }
 

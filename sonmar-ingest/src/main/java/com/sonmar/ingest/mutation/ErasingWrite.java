@@ -69,9 +69,9 @@ public final class ErasingWrite implements BufferedWrite {
         return write;
     }
 
-    /** Returns the stored rows that {@code writes}, of one table and in order, delete together; nothing if there are none. */
-    public static Optional<ErasureRequest> createRequest(List<ErasingWrite> writes) {
-        List<ErasingWrite> effective = writes.stream()
+    /** Returns the stored rows that the {@code buffered} writes delete together; nothing if there are none. */
+    public static Optional<ErasureRequest> createRequest(BufferedRows buffered) {
+        List<ErasingWrite> effective = buffered.listErasingWrites().stream()
                 .filter(write -> write.storedRows.getRowCount() > 0)
                 .toList();
         if (effective.isEmpty()) {
@@ -88,6 +88,7 @@ public final class ErasingWrite implements BufferedWrite {
                 requireNonNull(first.readEntry),
                 effective.getLast().cut.getCut().positions(),
                 rows,
+                !buffered.listParts().isEmpty(),
                 first.cut.getUserName()));
     }
 

@@ -145,7 +145,7 @@ final class WriteBuffer {
 
     List<ErasureRequest> listErasures() {
         return rowsByTableId.values().stream()
-                .flatMap(rows -> ErasingWrite.createRequest(rows.listErasingWrites()).stream())
+                .flatMap(rows -> ErasingWrite.createRequest(rows).stream())
                 .toList();
     }
 

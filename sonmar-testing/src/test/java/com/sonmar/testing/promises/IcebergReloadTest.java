@@ -20,6 +20,9 @@ class IcebergReloadTest {
             cluster.execute("BEGIN; TRUNCATE prices; INSERT INTO prices SELECT generate_series(1, 30); COMMIT");
             assertThat(readRowCount(cluster)).isEqualTo(30);
 
+            cluster.execute("BEGIN; DELETE FROM prices; INSERT INTO prices SELECT generate_series(1, 40); COMMIT");
+            assertThat(readRowCount(cluster)).isEqualTo(40);
+
             cluster.execute(
                     "CALL sonmar.pause_tiering('prices')",
                     "BEGIN; TRUNCATE prices; INSERT INTO prices VALUES (1); COMMIT");
