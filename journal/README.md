@@ -64,7 +64,8 @@ Each file here records one design decision: the problem, the options with their 
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
 - [change-reads](change-reads.md): How long a refresh waits for the log's changes.
-- [segment-files](segment-files.md): What a cold start spends, and which rows outlive a worker's process.
+- [cold-start](cold-start.md): What a cold start spends: the compiler, the backlog and first executions.
+- [segment-files](segment-files.md): Why a worker's rows do not outlive its process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
 - [prepared-panels](prepared-panels.md): The roofline of a refresh, what a prepared panel removes, and what the scheduler costs.

@@ -1,4 +1,6 @@
-# Segment files, and what a cold start spends
+# Segment files
+
+They were built and then removed. [A later profile](cold-start.md) replaces the one below.
 
 ## Problem
 
@@ -35,7 +37,7 @@ These do not bring a first cold start within 30 s. First executions select about
 | --- | --- |
 | Write each partition once | Late rows reach every partition, so a restart would read the log of the whole window. |
 | Serve from the mapped files from the start | It would save the second copy, in the page cache. But scans and tiering could then evict rows that a refresh reads. |
-| A background copy of the segments, and a manifest every 10 s | Chosen. A large segment is written once, and the small ones in each round. Nothing is synced, since a checksum finds what a crash has lost. |
+| A background copy of the segments, and a manifest every 10 s | Built. A large segment is written once, and the small ones in each round. Nothing is synced, since a checksum finds what a crash has lost. |
 | Restore only if the tails reach the saved positions | Tiering passes them during most restarts. An append-only table's changes are therefore read from the log itself. |
 | Keyed tables | Not saved. A past change's previous version is in a past snapshot. |
 

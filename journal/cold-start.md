@@ -1,0 +1,68 @@
+# What a cold start spends
+
+## Problem
+
+At 1M changes/s on 32 EPYC cores, a cold start failed about 171,000 panels and took 85 to 120 s, with or without analysts. The guesses were lock contention, duplicate first executions and
+work for clients that had gone. It was CPU time, much of it wasted.
+
+All figures below are single runs on 8 pinned Xeon cores of a machine with a load average of 60 to 130, so differences under 20% mean nothing. The load was 100,000 changes/s and 1,200 queries/s,
+over a window of 54M rows. CPU times are those of both workers, by async-profiler. The compiler's share is four times what it is on 32 cores.
+
+| Work until recovery | Core-seconds | Grows with |
+| --- | --- | --- |
+| JIT compilers | 100 | Nothing |
+| Loops that await the optimizing compiler | About 35, in a run at twice the rate | The number of threads |
+| First executions | 79, for 4.5 billion selected rows | Rows times distinct wide panels |
+| Steps that catch up | About 50, for 1.4 billion rows | Rows times the backlog |
+| Loading the window | 25 | Rows |
+
+Of the first executions, counts and sums over a region, a channel or everything took 24, joins 16, the panels of single stores 15, sketches 11 and top products 10.
+
+## The compiler
+
+A Vector API loop is about 100 times slower until C2 has compiled it. A scalar loop of three lines took 27 core-seconds after one restart, probably because all threads update its profile counters. Both wait in C2's
+queue, behind large methods of the request path. While that queue is long, HotSpot also compiles new methods without profiling, so they cannot even enter it. More threads make all of this worse, which explains why
+an earlier trial with fewer carrier threads helped.
+
+| Workers' options | Compilers, core-seconds | No panel fails after | Worst 5 s p99 when a worker returns |
+| --- | --- | --- | --- |
+| None, with the default 2 C2 threads | 91 in 60 s | Over 60 s | Not run |
+| No profiling delay; vector loops compiled early, in the foreground and by themselves; 4 C2 threads | 103 | 80 s | 6,681 ms |
+| Those, with `FreqInlineSize=100` and `InlineSmallCode=800`, also on the gateway | 48 | 65 s; 45 s in a run at a lower load average | 1,799 ms |
+
+Workers, scanners and gateways have the last row's options, apart from the thread count. The second row removed the uncompiled vector loops from the profile, but its effect on the recovery was not shown.
+`bench scan --scale 0.02 --tier archive` gave 4.20 times DuckDB's rate with the smaller inlining limits, and 4.20 without.
+
+A new worker now also steps each view from one checkpoint to the next, until its compiler is mostly idle or for 20 s, before it reports itself warm. A synthetic training run was rejected: it
+would compile for other types and branches than the workload's. Tails decode on half of the carrier threads at most, since virtual threads are not preempted.
+
+## The backlog
+
+A backlog makes its own requests expensive. A refresh whose literals are 20 s old reads 20 s of rows at each edge, which is 7% of a first execution.
+
+| Cause | Rule |
+| --- | --- |
+| Each delayed refresh made a new copy of the view, and stepped it back by its whole delay. | The copy stays for 5 s, and the next delayed refresh steps from it if that is shorter. |
+| The refreshes that had awaited a first state resumed in any order, so the view moved back and forth. | They step in the order of their windows. |
+| After a failover, every wide view read up to 18 s of rows in the same second. | A view sends a checkpoint once its steps have cost 20 times as much as one. |
+| Each load's partitions have their own positions, and a first execution reads the late rows once for each. They were folded one load at a time, behind the other loads. | 16 are folded at once. |
+
+Unit tests count the rows or the checkpoints of the first three. The noise of the machine hid their separate effects under load. The fourth follows from the code, and needs about 70 loads to matter.
+
+## A restart of all workers
+
+The restore of the saved views took 14 s, of which about 1 s was its own CPU time. Requests stopped waiting after 10 s, so they could open the stores at a newer snapshot than the saved states need.
+They now wait for 25 s. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
+
+## What did not pay
+
+| Trial | Result |
+| --- | --- |
+| [Segment files](segment-files.md) | They delayed the log, and shortened only this restart. |
+| Reordering a segment's columns together, as bit fields of 64-bit words (bb055cf0) | 116 to 119 ns a row against 120 to 128, in three alternating runs of one thread. Two scatters replace 14, but each column then makes two passes over 4 MB. Reverted. |
+
+## Not done
+
+- Both serving groups load the same window. Copying segments from the other group would cost a few percent of writing them, and would serve a worker's return too.
+- Top products and distinct counts still make one pass for the company, one for all regions together, and about half of one for each channel.
+- Slow wide panels hold all of a client's connections, so the panels of single stores fail with them.
