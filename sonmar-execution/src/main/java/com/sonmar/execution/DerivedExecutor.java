@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecutor aggregates, PipelineRunner runner) {
     /** Returns the groups of {@code node}, or at least those within {@code limit}. */
     Optional<PipelineRelation> executeAggregate(PlanNode.Aggregate node, FragmentOutput.@Nullable GroupLimit limit) {
-        if (AgeSums.rewriteAggregate(node, runner.getContext()) instanceof PlanNode rewritten) {
+        if (AgeAggregates.rewriteAggregate(node, runner.getContext()) instanceof PlanNode rewritten) {
             return Optional.of(plans.executeNode(rewritten));
         }
         if (findScalarFilter(node.input()) instanceof PlanNode.Filter filter

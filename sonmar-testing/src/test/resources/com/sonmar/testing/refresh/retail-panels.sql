@@ -30,8 +30,8 @@ SELECT category, count(*) FROM products p WHERE NOT EXISTS (SELECT FROM $facts f
 -- The current time beside another column, or in an argument
 SELECT store, count(*), sum(amount), min(due) FROM $facts WHERE due < $now AND kind <> 'kind1' GROUP BY 1
 SELECT CASE WHEN $now - due > interval '2 days' THEN 'old' WHEN due < $now THEN 'late' END, count(*), sum(amount) FILTER (WHERE due > $now - interval '1 hour') FROM $facts WHERE $window GROUP BY 1
-SELECT kind, round(avg(extract(epoch FROM $now - due)), 3), max($now - due) FROM $facts WHERE $window GROUP BY 1
-SELECT store, avg(extract(epoch FROM $now - t)), sum(extract(epoch FROM due - $now)) FILTER (WHERE store > 1), count(*) FROM $facts WHERE $window GROUP BY 1
+SELECT kind, round(avg(extract(epoch FROM $now - due) / 60), 3), sum($now - due) FROM $facts WHERE $window GROUP BY 1
+SELECT store, avg(extract(epoch FROM $now - t)), sum(extract(epoch FROM due - $now)) FILTER (WHERE store > 1), min($now - t), max(extract(epoch FROM $now - due)), max(due - $now) FROM $facts WHERE $window GROUP BY 1
 SELECT count(*) FROM (SELECT basket FROM $facts WHERE $window GROUP BY 1 HAVING max(due) < $now) b
 -- Aggregates of aggregates
 SELECT store, avg(total), max(total), count(*) FROM (SELECT store, basket, sum(amount) total FROM $facts WHERE $window GROUP BY 1, 2) b GROUP BY 1
