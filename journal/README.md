@@ -70,6 +70,7 @@ Each file here records one design decision: the problem, the options with their 
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
 - [prepared-panels](prepared-panels.md): The roofline of a refresh, what a prepared panel removes, and what the scheduler costs.
 - [saved-views](saved-views.md): How views outlive a restart of all workers.
+- [refresh-latency](refresh-latency.md): The stages of a refresh, what its p99 consists of, and what each change gained.
 - [request-path](request-path.md): The CPU time of a refresh outside the worker.
 - [worker-latency](worker-latency.md): A worker's collector and thread priorities.
 - [outages](outages.md): How dashboards continue while the object store or the log is down.

@@ -9,13 +9,28 @@ machine, that wait was two thirds of the time of refreshes over 15 ms. Without r
 
 | Option | Verdict |
 | --- | --- |
-| Read whenever a shard's poll returns | A commit's shards arrive in one message for each log node, so each commit would take three reads that end at no cut. At 480 dashboards a second, a request starts the read within 2 ms anyway. Not built. |
+| Read whenever a shard's poll returns | A commit's shards arrive in one message for each log node, so each commit would take three reads that end at no cut. Not built; see below. |
 | Start a read while the previous one runs, and append them in order | Chosen, for up to three. There is at most one read for each distinct cut. |
 | Read between requests, as often as 8,000 rows arrive | Chosen, from every 25 ms to every 2 s. It does nothing while requests read that often. |
 
 A read that follows a failed one cannot be appended. It is dropped, and its request starts again from the end of the chain.
 
+## Reading on arrival
+
+We had assumed that a request starts the read within 2 ms anyway. But queries came in batches every 8 ms, a keyed table's less often, and each paid for a whole read. That was also so if only other tables had changed, since all tables share the positions.
+
+| Option | Verdict |
+| --- | --- |
+| Only decode the tails on arrival | Not built: that is a sixth of a keyed read. |
+| A long poll of the commit leader for the next cut | Not built: a new call in the log's protocol, to save one cut round. |
+| The first entry of a commit starts a cut round, and a read up to that cut | Chosen. Sets still end at cuts, and there is one for each commit. |
+
+Each request pays for one such read, and they start at least 4 ms apart. So a rarely queried table costs no more than before, and 20,000 commits a second make 250 sets.
+A refresh waits only up to its table's last entry before its cut, which the polled entries show. If the poll has not reached the cut, it waits for all of it.
+
+[Both together](refresh-latency.md#each-change) took the mean wait from 2.2 to 0.7 ms on the append-only table, and from 6.2 to 1.6 ms on the keyed one, with 13% more reads and no more CPU time. They were not measured apart.
+
 ## Not measured
 
-Tests show the overlap and the recovery. The gain in latency was not measured, because the machine was never quiet. More and smaller reads repeat a keyed table's fixed cost
+Tests show the overlap and the recovery. The gain of the overlap in latency was not measured, because the machine was never quiet. More and smaller reads repeat a keyed table's fixed cost
 for each file; that was not measured either.

@@ -19,6 +19,22 @@ pause of the gateway or a saturated host delays all replies. A mean of the laten
 In one run at 400 queries/s on 32 shared AMD EPYC cores, one of two workers ran for 5 ms of every 100, for 15 s. No query failed. The p99 of the three 5 s periods
 that followed its start was 177, 19 and 42 ms, against 14 to 56 before. The version without the rule was not run.
 
+## Early hedges
+
+A worker's collector stops it for 20 to 30 ms, 2 to 4% of the time, which [decides the p99](refresh-latency.md). The hedge above starts after 200 ms. Meanwhile the other group has the same rows, and a checkpoint of the view.
+
+| Option | Verdict |
+| --- | --- |
+| Hedge sooner with the existing request | Not built. Each hedged view would stay decoded in both groups, and both would send checkpoints and step it. Canceling the owner's step would leave more for the next one. |
+| Hedge after the p95 of all calls | Not built. A tenth of the refreshes are slow by their own rows, so the p95 would be one of those. |
+| Hedge only if the owner has answered no later call | Not built. It needs traffic in the same milliseconds, and the standby can tell a costly view more exactly. |
+| After three medians of the table, the standby steps a temporary copy, if that is cheap | Chosen. Neither view changes, and the owner's step goes on. |
+
+The standby refuses a state over 256 KiB and a scan of over 2M rows, and the gateway then leaves that view alone for a minute. Hedges are limited to a tenth of the calls, and stop once the median exceeds 17 ms,
+so they add no load to an overloaded cluster. Below 100 refreshes a second there are none, nor for `EXPLAIN ANALYZE`, whose row counts should describe the owner.
+
+In [the alternating run](refresh-latency.md#each-change), 6% of the queries were hedged. The standby won 43% of those, lost 44% and refused 13%. The p99 fell from 35 to 24 ms, for 3% more CPU time.
+
 ## What refreshes wait for in a cold start
 
 One run of `bench dashboards --scale 0.001 --change-rate 50000` at 2,400 queries/s, on 32 shared AMD EPYC cores, with a timer around each phase of a refresh. The backlog ended after 30 s.

@@ -1,0 +1,71 @@
+# The stages of a refresh, and its p99
+
+## Method
+
+A throwaway build put a timer at each stage boundary of the gateway and the workers, and joined the two by the call's ID. The JVMs logged their safepoints on the same clock.
+All runs are `bench dashboards --fill import --scale 0.01 --query-rate 1200` on pinned cores of a virtual Intel Xeon, at load averages of 60 to 130. Other work
+had a lower priority, but still delayed whole seconds. Latency is from the gateway's read of the query to its write of the result; the load generator's own p99 was within 3% of that.
+
+## Where the time went
+
+One run of 45 s at 426d4b67, with 330,000 changes/s and two analysts on 16 cores. Times are ms. The floor is an estimate for that rate on an idle host.
+
+| Stage | Floor | Mean | Mean from p98 to p99.8 |
+| --- | --- | --- | --- |
+| Parsing, planning, and writing the result | 0.05 | 0.3 | 0.4 |
+| Waiting for a batch, and the cut round | 0.1 | 5.2 | 8.0 |
+| The call, outside the worker's handler | 0.1 | 3.0 | 24.5 |
+| Waiting for the log's changes | 0.1 | 5.0 | 54.4 |
+| Planning and scanning the delta | 0.2 | 1.8 | 11.9 |
+| First executions, applying the delta, and the output | 0.05 | 0.5 | 4.4 |
+| Merging, and both calls of a holiday panel, which were not divided | | 2.5 | 29.1 |
+| Key lookups | | 0.4 | 2.8 |
+| Total | 0.6 | 18.7 | 136 |
+
+We had expected slow stages. But the tail consists of stalls, which show in whichever stage is running:
+
+- **Each worker was in a G1 pause for 2% of the time,** 21 ms on average, and for 4% with a smaller heap. That alone puts a pause, and the backlog after it, into the p99. Analysts are not the cause: a run without them had the same share.
+  A collection copied about 130 MB. Gateways paused for 0.7%, and log nodes for 0.4%.
+- **The top of the hour** delayed all holiday panels for 0.4 s in this run, and 2.3 s in another. With fewer than 2M rows they have no cube, and only cubes were prepared for the next hour.
+- **Tiering rounds.** The tiering node's threads ran at nice 13, but its collector's, one for most cores, at nice -4. Each of its pauses took those cores from the workers, which run at nice 4.
+
+## Each change
+
+Separate runs differed by more than any change gains. So one run switched between six variants every 1.3 s, each of which adds one change. It had 130,000 changes/s, 40,000 of them keyed, on 8 cores, for 117 s.
+The table has the 6 of 16 cycles in which no variant's median exceeded 17 ms, about 8,300 queries for each. Means and percentiles are in ms; cores are those of the gateway and both workers in all cycles.
+
+| Variant | Mean | Mean without the cut | p50 | p99 | Wait for events | Wait for orders | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 10.5 | 7.5 | 8.1 | 45 | 2.2 | 6.2 | 4.50 |
+| [Changes are read on arrival](change-reads.md) | 9.2 | 5.2 | 8.6 | 37 | 0.7 | 1.6 | 4.36 |
+| Short reads of the tails use no other thread | 10.8 | 6.7 | 8.9 | 61 | 1.4 | 3.1 | 4.63 |
+| Previous versions are read from tails and files at once | 9.0 | 5.0 | 8.4 | 39 | 0.6 | 1.9 | 4.54 |
+| No wait for a batch | 6.5 | 5.4 | 4.4 | 35 | 0.8 | 2.1 | 4.60 |
+| [Early hedges](hedged-calls.md#early-hedges) | 5.8 | 4.6 | 4.5 | 24 | 0.7 | 1.9 | 4.74 |
+
+A p99 here rests on about ten pauses, and the third row met the longest ones. The first row's batches are too small, because their size follows the previous second; its cut took 3.0 ms, and that of the next three 4.0.
+The other ten cycles show nothing but the host: p99s of 110 to 360 ms over all cycles, the worst for the last two variants, which met the top of the hour.
+
+- Short reads without other threads took the median read of events from 0.9 to 0.5 ms, with no gain in the totals. They stay, because they start 16 fewer threads for each read.
+- Reading both kinds of previous versions at once gained nothing: 7.5 ms a read before, and 7.7 after. It is commit 693514bf, and was removed again.
+- `query.max-batch-delay` is now 2 ms instead of 8, so batches begin at 4,000 queries/s. [The delay had saved 9%](request-path.md) of the path's CPU time, and here 1% of all, which is within the noise. The highest query rate was not measured again.
+
+The collectors of tiering and the object store now have their role's priority. That was not measured, since other work on the host competes in the same way.
+
+## What gained nothing
+
+We believed that a woken thread waits for the time slice of a scan thread. A C program woke a thread at nice 10 on the core of a busy one at nice 19, 600 times in each of three runs, on Linux 7.3:
+
+| The busy thread | p50, µs | p99, µs |
+| --- | --- | --- |
+| Default policy | 5 to 7 | 20 to 22 |
+| A slice of 20 ms | 5 to 7 | 21 to 25 |
+| `SCHED_IDLE` | 9 to 10 | 920 to 2,502 |
+
+Neither is used. The test does not show where the kernel places several threads that wake together.
+
+The gateway still folds and bounds each query. That is 16% of its query code, about 80 of 480 µs, in a profile in which no other step has more. A cache of it would need a proof, for each rewrite, that it holds for other constants. It was not built.
+
+## What is left
+
+The mean is about ten times the floor. The slowest queries now are mostly those that get no hedge and meet a pause: large states, long scans, key lookups and first executions. ZGC would remove the pauses, at [a risk for the cold start](worker-latency.md).
