@@ -27,6 +27,7 @@ public final class CacheClient {
     private static final Set<CacheOutcome> SCAN_OUTCOMES =
             Set.of(CacheOutcome.FIRST_EXECUTION, CacheOutcome.TOO_MANY_ROWS);
 
+    private static final int MAX_SILENCE_CHECK_COUNT = 4;
     private static final Duration COPY_TIMEOUT = Duration.ofMillis(50);
 
     private final WorkerClient workers;
@@ -131,9 +132,9 @@ public final class CacheClient {
         long tableId = request.cut().getDefinition().id();
         long startNanos = System.nanoTime();
         CompletableFuture<?> reply = call.getFirstReply()
-                .whenComplete((_, _) -> earlyHedges.recordLatency(tableId, System.nanoTime() - startNanos));
+                .whenComplete((_, _) -> earlyHedges.recordReply(route.worker, tableId, System.nanoTime() - startNanos));
         if (!(earlyHedges.startCall(tableId, route.placementKey).orElse(null) instanceof Duration delay)
-                || !isPendingAfter(reply, delay)
+                || !awaitSilence(route.worker, tableId, reply, delay)
                 || !earlyHedges.tryStartHedge()) {
             return Optional.empty();
         }
@@ -153,6 +154,18 @@ public final class CacheClient {
             call.abandonResult();
             throw e;
         }
+    }
+
+    /** Returns true once {@code owner} has answered no refresh of the table for {@code period}, and false if {@code reply} comes first or it keeps answering. */
+    private boolean awaitSilence(Member owner, long tableId, Future<?> reply, Duration period) {
+        Duration remaining = period;
+        for (int check = 0; check < MAX_SILENCE_CHECK_COUNT && isPendingAfter(reply, remaining); check++) {
+            remaining = period.minus(earlyHedges.measureSilence(owner, tableId));
+            if (!remaining.isPositive()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns false at once if the thread is interrupted. */

@@ -3,11 +3,14 @@ package com.sonmar.dispatch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.metadata.Member;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * Decides which refreshes are also sent to their view's standby after a few milliseconds, so that they outrun a garbage collection or
+ * Decides which refreshes are also sent to their view's standby once the owner is silent for a few milliseconds, so that they outrun a garbage collection or
  * another stall of one worker. They add at most a tenth to the calls, and nothing on a nearly idle gateway. See journal/hedged-calls.md.
  * Thread-safe.
  */
@@ -21,6 +24,7 @@ final class EarlyHedges {
     private static final int MEDIAN_STEP_DIVISOR = 64;
 
     private static final int TABLE_SLOT_COUNT = 256;
+    private static final int REPLY_SLOT_COUNT = 4096;
     private static final double TOKENS_PER_CALL = 0.1;
     private static final double LEAKED_TOKENS_PER_NANOSECOND = 10e-9;
     private static final int MAX_TOKEN_COUNT = 256;
@@ -31,6 +35,9 @@ final class EarlyHedges {
     /** By the hash of a table's ID, because the changes of some tables take longer to read. */
     private final long[] medianNanos = new long[TABLE_SLOT_COUNT];
 
+    /** By the hash of a worker and a table. A collision only prevents hedges. */
+    private final long[] replyNanos = new long[REPLY_SLOT_COUNT];
+
     private final Cache<Integer, Boolean> refusedPlacementKeys;
     private double tokenCount;
     private long lastCallNanos;
@@ -38,6 +45,7 @@ final class EarlyHedges {
     EarlyHedges(Ticker clock) {
         this.clock = clock;
         lastCallNanos = clock.read();
+        Arrays.fill(replyNanos, lastCallNanos);
         refusedPlacementKeys = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .ticker(clock::read)
@@ -46,7 +54,7 @@ final class EarlyHedges {
                 .build();
     }
 
-    /** Counts a call, and returns when it is late, unless it cannot be hedged. */
+    /** Counts a call, and returns for how long its owner may be silent, unless it cannot be hedged. */
     Optional<Duration> startCall(long tableId, int placementKey) {
         long delayNanos;
         synchronized (this) {
@@ -66,10 +74,16 @@ final class EarlyHedges {
                 : Optional.empty();
     }
 
-    /** Records how long a view's owner took to reply. */
-    synchronized void recordLatency(long tableId, long latencyNanos) {
+    /** Records that {@code owner} has just replied to a refresh, after {@code latencyNanos}. */
+    synchronized void recordReply(Member owner, long tableId, long latencyNanos) {
+        replyNanos[getSlot(owner, tableId)] = clock.read();
         long median = Math.max(medianNanos[getSlot(tableId)], MIN_DELAY_NANOS / MEDIANS_PER_DELAY);
         medianNanos[getSlot(tableId)] = median + Long.signum(latencyNanos - median) * median / MEDIAN_STEP_DIVISOR;
+    }
+
+    /** Returns the time since {@code owner} last replied for the table. One that is only busy keeps replying, and so is its standby. */
+    synchronized Duration measureSilence(Member owner, long tableId) {
+        return Duration.ofNanos(clock.read() - replyNanos[getSlot(owner, tableId)]);
     }
 
     synchronized boolean tryStartHedge() {
@@ -83,6 +97,10 @@ final class EarlyHedges {
     /** Records that the standby lacks the view, or would take long to step it. */
     void recordRefusal(int placementKey) {
         refusedPlacementKeys.put(placementKey, true);
+    }
+
+    private static int getSlot(Member owner, long tableId) {
+        return Math.floorMod(VectorHashes.hashLong(owner.incarnation()) + tableId, REPLY_SLOT_COUNT);
     }
 
     private static int getSlot(long tableId) {

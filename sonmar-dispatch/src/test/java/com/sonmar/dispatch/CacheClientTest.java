@@ -29,6 +29,7 @@ import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 class CacheClientTest implements RpcClient {
     private static final long OWNER_ROW_COUNT = 1;
     private static final long STANDBY_ROW_COUNT = 2;
+    private static final long SILENCE_NANOS = Duration.ofMillis(50).toNanos();
     private static final List<Member> WORKERS = IntStream.of(1, 2)
             .mapToObj(number -> {
                 NodeAddress address = new NodeAddress("localhost", number);
@@ -60,6 +62,7 @@ class CacheClientTest implements RpcClient {
             null,
             CacheRequest.Effort.LOAD_ROWS);
 
+    private long nowNanos;
     private final AtomicInteger cancelCount = new AtomicInteger();
     private final CacheClient client = new CacheClient(
             new WorkerClient(
@@ -70,7 +73,7 @@ class CacheClientTest implements RpcClient {
             new EarlyHedges(new Ticker() {
                 @Override
                 public long read() {
-                    return 0;
+                    return nowNanos;
                 }
             }));
     private CompletableFuture<ScanPage> ownerReply = CompletableFuture.completedFuture(createOwnerPage());
@@ -80,10 +83,20 @@ class CacheClientTest implements RpcClient {
 
     @BeforeEach
     void earnHedges() {
-        for (int call = 0; call < 40; call++) {
+        for (int call = 0; call < 80; call++) {
             assertThat(refreshView()).isEqualTo(OWNER_ROW_COUNT);
         }
         ownerReply = new CompletableFuture<>();
+        nowNanos += SILENCE_NANOS;
+    }
+
+    @Test
+    void waitsForAnOwnerThatHasJustAnsweredAnotherRefresh() {
+        ownerReply.complete(createOwnerPage());
+        refreshView();
+        ownerReply = new CompletableFuture<ScanPage>().completeOnTimeout(createOwnerPage(), 200, TimeUnit.MILLISECONDS);
+
+        assertThat(refreshView()).isEqualTo(OWNER_ROW_COUNT);
     }
 
     @Test
@@ -110,6 +123,7 @@ class CacheClientTest implements RpcClient {
                 new CompletableFuture<ScanPage>(),
                 CompletableFuture.<ScanPage>failedFuture(new IllegalStateException("the standby has failed")),
                 CompletableFuture.completedFuture(createPage(CacheOutcome.COLD, STANDBY_ROW_COUNT)))) {
+            nowNanos += SILENCE_NANOS;
             ownerReply = new CompletableFuture<>();
             standby = () -> {
                 ownerReply.complete(createOwnerPage());

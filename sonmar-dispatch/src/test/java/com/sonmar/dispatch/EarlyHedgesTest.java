@@ -3,6 +3,9 @@ package com.sonmar.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class EarlyHedgesTest {
     private static final long TABLE_ID = 1;
     private static final int PLACEMENT_KEY = 7;
+    private static final NodeAddress ADDRESS = new NodeAddress("localhost", 0);
+    private static final Member OWNER = new Member("worker", Role.WORKER, 1, "a", ADDRESS, ADDRESS);
 
     private long nowNanos;
     private final EarlyHedges hedges = new EarlyHedges(new Ticker() {
@@ -33,8 +38,10 @@ class EarlyHedgesTest {
     void waitsForThreeMediansOfTheTable() {
         for (int call = 0; call < 1000; call++) {
             hedges.startCall(TABLE_ID, PLACEMENT_KEY);
-            hedges.recordLatency(
-                    TABLE_ID, Duration.ofMillis(call % 10 == 0 ? 500 : 10).toNanos());
+            hedges.recordReply(
+                    OWNER,
+                    TABLE_ID,
+                    Duration.ofMillis(call % 10 == 0 ? 500 : 10).toNanos());
         }
 
         assertThat(hedges.startCall(TABLE_ID, PLACEMENT_KEY).orElseThrow())
@@ -45,8 +52,8 @@ class EarlyHedgesTest {
     @Test
     void hedgesNothingWhileAllCallsAreSlow() {
         IntStream.range(0, 1000)
-                .forEach(_ ->
-                        hedges.recordLatency(TABLE_ID, Duration.ofMillis(100).toNanos()));
+                .forEach(_ -> hedges.recordReply(
+                        OWNER, TABLE_ID, Duration.ofMillis(100).toNanos()));
 
         assertThat(countHedges(1000, Duration.ofMillis(1))).isZero();
     }
