@@ -27,13 +27,16 @@ A worker's collector stops it for 20 to 30 ms, 2 to 4% of the time, which [decid
 | --- | --- |
 | Hedge sooner with the existing request | Not built. Each hedged view would stay decoded in both groups, and both would send checkpoints and step it. Canceling the owner's step would leave more for the next one. |
 | Hedge after the p95 of all calls | Not built. A tenth of the refreshes are slow by their own rows, so the p95 would be one of those. |
-| Hedge only if the owner has answered no later call | Not built. It needs traffic in the same milliseconds, and the standby can tell a costly view more exactly. |
-| After three medians of the table, the standby steps a temporary copy, if that is cheap | Chosen. Neither view changes, and the owner's step goes on. |
+| After three medians of the table, the standby steps a temporary copy, if that is cheap | The first version. Neither view changes, and the owner's step goes on. |
+| That, but only if the owner has answered no refresh of the table for that long | Chosen; see below. |
 
 The standby refuses a state over 256 KiB and a scan of over 2M rows, and the gateway then leaves that view alone for a minute. Hedges are limited to a tenth of the calls, and stop once the median exceeds 17 ms,
 so they add no load to an overloaded cluster. Below 100 refreshes a second there are none, nor for `EXPLAIN ANALYZE`, whose row counts should describe the owner.
 
-In [the alternating run](refresh-latency.md#each-change), 6% of the queries were hedged. The standby won 43% of those, lost 44% and refused 13%. The p99 fell from 35 to 24 ms, for 3% more CPU time.
+In [the alternating run](refresh-latency.md#each-change), the first version hedged 6% of the queries. The standby won 43% of those, lost 44% and refused 13%. The p99 fell from 35 to 24 ms, for 3% more CPU time.
+
+On the varied workload it lost: with 40,000 changes/s and 600 queries/s, alternating for 88 s, the p99 was 35 ms without hedges and 41 with them, and the standby won only 28%. Wallboards send over 100 panels at once, so both
+groups are busy and every call is late. A busy owner keeps replying, and a paused one does not.
 
 ## What refreshes wait for in a cold start
 
