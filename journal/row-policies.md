@@ -42,3 +42,9 @@ narrowed before it was granted. The first two are taken from the latest state. A
 
 Files on each gateway would be lost with it, and a system table would have to merge them. An ordinary table is replicated, has `retention` and takes any query.
 It is written in the background, so that a login does not depend on the log's availability; the node's own log has each event at once.
+
+## Schemas are prefixes of names
+
+A schema ID in each table definition would have changed a format that workers, tiering, backups and imports read. A relation outside `public` is instead stored as `SCHEMA.NAME`,
+which only the gateway splits. The price is that a schema has no period in its name and cannot be renamed. A temporary table is an ordinary one in a schema of its session,
+so it needs no second kind of storage, but its DDL is a barrier like any other. That is why `TEMPORARY` is not granted to every role.

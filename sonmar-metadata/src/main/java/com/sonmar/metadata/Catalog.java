@@ -9,6 +9,7 @@ import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
@@ -176,6 +177,14 @@ public final class Catalog {
     public Map<Integer, String> getComments(long relationId) {
         return objectsById.get(CatalogObject.Comments.toObjectId(relationId)) instanceof CatalogObject.Comments comments
                 ? comments.texts()
+                : Map.of();
+    }
+
+    /** Returns the defaults of a table, by column ID. They may include those of dropped columns. */
+    public Map<Integer, ColumnDefault> getColumnDefaults(long tableId) {
+        return objectsById.get(CatalogObject.ColumnDefaults.toObjectId(tableId))
+                        instanceof CatalogObject.ColumnDefaults stored
+                ? stored.defaults()
                 : Map.of();
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.sql;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.sql.statement.ReadAccess;
@@ -68,6 +69,12 @@ final class RecordingLookup implements TableLookup {
                 name,
                 _ -> recordRequest(tables -> Optional.of(tables.resolveName(name)))
                         .orElseThrow());
+    }
+
+    @Override
+    public Map<Integer, ColumnDefault> getColumnDefaults(long tableId) {
+        return recordRequest(tables -> Optional.of(tables.getColumnDefaults(tableId)))
+                .orElseThrow();
     }
 
     @Override

@@ -154,7 +154,7 @@ final class TestDatabase implements TableLookup {
 
     private void execute(BoundStatement statement) {
         switch (statement) {
-            case BoundStatement.CreateTable(TableDefinition table, boolean _, BoundStatement.Query _) -> {
+            case BoundStatement.CreateTable(TableDefinition table, boolean _, BoundStatement.Query _, var _) -> {
                 long id = allocateRelation();
                 tables.put(
                         table.name(),

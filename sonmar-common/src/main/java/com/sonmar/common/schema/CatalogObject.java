@@ -97,6 +97,20 @@ public sealed interface CatalogObject {
         }
     }
 
+    /** The defaults of a table's columns, by column ID. */
+    record ColumnDefaults(long tableId, Map<Integer, ColumnDefault> defaults) implements CatalogObject {
+        private static final long FIRST_OBJECT_ID = -(1L << 61);
+
+        public static long toObjectId(long tableId) {
+            return FIRST_OBJECT_ID - tableId;
+        }
+
+        @Override
+        public long id() {
+            return toObjectId(tableId);
+        }
+    }
+
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
     record Source(long relationId, Map<Integer, String> columnNames) {}
 

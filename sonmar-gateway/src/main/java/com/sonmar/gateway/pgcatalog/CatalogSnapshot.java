@@ -7,6 +7,8 @@ import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.security.Permissions;
@@ -63,6 +65,17 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
 
     Stream<Account> streamUsers() {
         return new Roles(context.getCatalog()).listRoles().stream();
+    }
+
+    /** Returns the text of a column's default. */
+    @Nullable
+    String findDefault(CatalogRelation relation, Column column) {
+        return context.getCatalog()
+                                .getColumnDefaults(relation.access().relationId())
+                                .get(column.id())
+                        instanceof ColumnDefault value
+                ? value.sql()
+                : null;
     }
 
     String getRoleName(long roleId) {

@@ -50,6 +50,7 @@ final class InformationSchemaRows {
                         .map(column -> describeType(createRow(relation), column.type())
                                 .set("column_name", column.name())
                                 .set("ordinal_position", column.id())
+                                .set("column_default", snapshot.findDefault(relation, column))
                                 .set("is_nullable", toYesOrNo(column.nullable()))
                                 .set("dtd_identifier", column.id())
                                 .set("is_self_referencing", "NO")

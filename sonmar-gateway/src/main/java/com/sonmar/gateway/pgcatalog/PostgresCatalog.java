@@ -71,6 +71,7 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
     /** The tables that are not named describe objects that Sonmar does not have. */
     private static Stream<CatalogRow> listRows(String name, CatalogSnapshot snapshot) {
         return switch (name) {
+            case "pg_attrdef" -> RelationRows.listDefaults(snapshot);
             case "pg_attribute" -> RelationRows.listAttributes(snapshot);
             case "pg_class" -> RelationRows.listClasses(snapshot);
             case "pg_constraint" -> RelationRows.listConstraints(snapshot);

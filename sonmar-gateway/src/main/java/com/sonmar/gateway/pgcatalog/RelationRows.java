@@ -75,6 +75,7 @@ final class RelationRows {
                         relation.columns().stream()
                                 .map(column -> createAttribute(relation.oid(), column, column.id())
                                         .set("attnotnull", !column.nullable())
+                                        .set("atthasdef", snapshot.findDefault(relation, column) != null)
                                         .set(
                                                 "attacl",
                                                 AccessRows.findColumnAcl(
@@ -82,6 +83,17 @@ final class RelationRows {
                         Streams.mapWithIndex(
                                 relation.getKeyColumns().stream(),
                                 (column, index) -> createAttribute(relation.getKeyOid(), column, index + 1))));
+    }
+
+    static Stream<CatalogRow> listDefaults(CatalogSnapshot snapshot) {
+        Stream<CatalogRow> rows = snapshot.streamTables()
+                .flatMap(table -> table.columns().stream()
+                        .filter(column -> snapshot.findDefault(table, column) != null)
+                        .map(column -> new CatalogRow()
+                                .set("adrelid", table.oid())
+                                .set("adnum", column.id())
+                                .set("adbin", snapshot.findDefault(table, column))));
+        return Streams.mapWithIndex(rows, (row, index) -> row.set("oid", index + 1));
     }
 
     static Stream<CatalogRow> listConstraints(CatalogSnapshot snapshot) {

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
@@ -102,6 +103,9 @@ final class CatalogDraft {
         }
         if (!catalog.getComments(relationId).isEmpty()) {
             applyEdit(CatalogEdit.forRemoval(Comments.toObjectId(relationId)));
+        }
+        if (!catalog.getColumnDefaults(relationId).isEmpty()) {
+            applyEdit(CatalogEdit.forRemoval(CatalogObject.ColumnDefaults.toObjectId(relationId)));
         }
         RelationAccess access = catalog.getAccess(relationId);
         if (!access.equals(Catalog.EMPTY.getAccess(relationId))

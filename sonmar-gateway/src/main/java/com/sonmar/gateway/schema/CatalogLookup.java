@@ -2,6 +2,7 @@ package com.sonmar.gateway.schema;
 
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.security.Reader;
@@ -12,6 +13,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.TableLookup;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ public record CatalogLookup(
     @Override
     public String resolveNewName(RelationName name) {
         return searchPath.resolveNewName(name, catalog);
+    }
+
+    @Override
+    public Map<Integer, ColumnDefault> getColumnDefaults(long tableId) {
+        return catalog.getColumnDefaults(tableId);
     }
 
     @Override

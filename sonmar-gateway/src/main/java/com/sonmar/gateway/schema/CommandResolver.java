@@ -2,6 +2,7 @@ package com.sonmar.gateway.schema;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.statement.AccountStatement;
@@ -80,6 +81,9 @@ public record CommandResolver(SearchPath searchPath, Catalog catalog, String tim
 
     /** A relation stays in its schema unless its new name has one. */
     private SchemaCommand.Action resolveAction(SchemaCommand.Action action, String storedName) {
+        if (action instanceof SchemaCommand.SetDefault(String column, ColumnDefault value) && value != null) {
+            return new SchemaCommand.SetDefault(column, new ColumnDefault(value.sql(), timeZone));
+        }
         if (!(action instanceof SchemaCommand.RenameRelation rename)) {
             return action;
         }

@@ -126,7 +126,7 @@ public final class PendingSchemaChanges {
             WriteTransaction writes,
             Consumer<String> notices) {
         Catalog previous = getCatalog(cut);
-        if (change instanceof SchemaChange.CreateTable(TableDefinition table, boolean _) && table.id() != 0) {
+        if (change instanceof SchemaChange.CreateTable(TableDefinition table, boolean _, var _) && table.id() != 0) {
             previous = replaySteps(cut, table.id());
         }
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
@@ -381,7 +381,8 @@ public final class PendingSchemaChanges {
         int editCount = draft.getEdits().size();
         switch (change) {
             case SchemaChange.RunCommand run -> editor.applyCommand(run.command());
-            case SchemaChange.CreateTable create -> editor.createTable(create.table(), create.ifNotExists());
+            case SchemaChange.CreateTable create ->
+                editor.createTable(create.table(), create.ifNotExists(), create.defaults());
             case SchemaChange.ChangeAccounts accounts -> {
                 new AccountEdits(permissions, store)
                         .createEdits(accounts.statement(), draft.getLookup(), accounts.timeZone())
@@ -427,7 +428,7 @@ public final class PendingSchemaChanges {
                 }
                 vacatedNames.add(table.name());
             }
-            if (step.change() instanceof SchemaChange.CreateTable(TableDefinition table, boolean ifNotExists)
+            if (step.change() instanceof SchemaChange.CreateTable(TableDefinition table, boolean ifNotExists, var _)
                     && ifNotExists
                     && usedTableIds.contains(table.id())
                     && committed.hasRelation(table.name())

@@ -2,10 +2,12 @@ package com.sonmar.gateway.schema;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
@@ -15,10 +17,12 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.Views;
+import com.sonmar.sql.binder.StatementBinder;
 import com.sonmar.sql.binder.TableAlterations;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SchemaCommand.RelationKind;
 import com.sonmar.sql.syntax.StatementNode;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +70,7 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     /** A {@code table} with the ID 0 gets the version of its edit as its ID. */
-    void createTable(TableDefinition table, boolean ifNotExists) {
+    void createTable(TableDefinition table, boolean ifNotExists, Map<String, ColumnDefault> defaults) {
         if (draft.getCatalog().hasRelation(table.name())) {
             skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + table.name() + "\" already exists");
             return;
@@ -74,6 +78,25 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         long id = table.id() == 0 ? draft.getNextVersion() : table.id();
         draft.applyEdit(CatalogEdit.forTable(
                 new TableEntry(table.withIdentity(id, table.name()), endPositions.get(), null, false)));
+        if (!defaults.isEmpty()) {
+            setDefaults(table.withIdentity(id, table.name()), defaults);
+        }
+    }
+
+    /** {@code changes} has the new defaults by column name, with null for none. */
+    private void setDefaults(TableDefinition table, Map<String, ? extends @Nullable ColumnDefault> changes) {
+        Map<Integer, ColumnDefault> defaults = new TreeMap<>(draft.getCatalog().getColumnDefaults(table.id()));
+        changes.forEach((name, value) -> {
+            Column column = table.columns().get(getColumnIndex(table, name));
+            if (value == null) {
+                defaults.remove(column.id());
+            } else {
+                StatementBinder.checkDefault(column, value);
+                defaults.put(column.id(), value);
+            }
+        });
+        CatalogObject stored = new CatalogObject.ColumnDefaults(table.id(), defaults);
+        draft.applyEdit(defaults.isEmpty() ? CatalogEdit.forRemoval(stored.id()) : CatalogEdit.forObject(stored));
     }
 
     private void dropRelations(SchemaCommand.Drop drop) {
@@ -260,6 +283,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
                             change.column(), views.getFirst().name());
                 }
             }
+            case SchemaCommand.SetDefault change ->
+                setDefaults(table, Collections.singletonMap(change.column(), change.value()));
             case SchemaCommand.DropNotNull drop ->
                 altered = TableAlterations.dropNotNull(table, getColumnIndex(table, drop.column()));
             case SchemaCommand.SetOptions set -> {

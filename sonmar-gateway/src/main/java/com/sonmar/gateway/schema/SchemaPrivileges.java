@@ -42,9 +42,14 @@ record SchemaPrivileges(Permissions permissions) {
                 checkView(change, view);
             }
         }
-        // The other removals of comments and accesses accompany that of their relation.
-        if (change instanceof SchemaChange.RunCommand(SchemaCommand.SetComment comment)) {
-            permissions.checkRelationPrivilege(catalog.getRelationId(comment.name()), comment.name(), Privilege.ADMIN);
+        // Comments and defaults are objects of their own. Their other edits accompany one of their relation.
+        String targetName = switch (change) {
+            case SchemaChange.RunCommand(SchemaCommand.SetComment comment) -> comment.name();
+            case SchemaChange.RunCommand(SchemaCommand.Alter alter) -> alter.name();
+            default -> null;
+        };
+        if (targetName != null) {
+            permissions.checkRelationPrivilege(catalog.getRelationId(targetName), targetName, Privilege.ADMIN);
         }
     }
 

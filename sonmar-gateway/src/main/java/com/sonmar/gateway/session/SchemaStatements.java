@@ -1,7 +1,9 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.gateway.schema.CommandResolver;
@@ -16,6 +18,7 @@ import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SourceCommand;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Adds DDL to the session's transaction. */
@@ -54,7 +57,11 @@ record SchemaStatements(GatewaySession session) {
         String tagWithoutWrite = catalog.findView(table.name()).isPresent() ? "CREATE TABLE AS" : null;
         bufferChange(
                 hasRows ? tagWithoutWrite : "CREATE TABLE",
-                new SchemaChange.CreateTable(table, create.ifNotExists()),
+                new SchemaChange.CreateTable(
+                        table,
+                        create.ifNotExists(),
+                        Map.copyOf(Maps.transformValues(
+                                create.defaults(), sql -> new ColumnDefault(sql, session.getTimeZone())))),
                 SqlState.DUPLICATE_TABLE);
         return exists ? null : table;
     }

@@ -16,7 +16,8 @@ enum Clause {
     LIMIT("LIMIT and OFFSET"),
     FUNCTION_TABLE("functions in FROM"),
     ON_CONFLICT("ON CONFLICT"),
-    CALL("CALL arguments");
+    CALL("CALL arguments"),
+    DEFAULT("DEFAULT expressions");
 
     private final String description;
 
@@ -39,7 +40,7 @@ enum Clause {
 
     /** Returns whether the expression is evaluated on a relation, to which a subquery can be joined. */
     boolean hasRowSource() {
-        return this != WINDOW_FRAME && this != ON_CONFLICT && this != CALL;
+        return this != WINDOW_FRAME && this != ON_CONFLICT && this != CALL && this != DEFAULT;
     }
 
     String getDescription() {

@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
@@ -260,6 +261,25 @@ final class NamedRelations {
         } finally {
             policyTableIds.remove(table.id());
         }
+    }
+
+    Map<Integer, ColumnDefault> getColumnDefaults(TableDefinition table) {
+        return tables.getColumnDefaults(table.id());
+    }
+
+    /** Returns {@code value} in the type of {@code column}. */
+    Expression bindDefault(BindContext context, Column column, ColumnDefault value) {
+        return bindStoredText(
+                context,
+                Map.of(),
+                value.timeZone(),
+                null,
+                () -> context.getCoercions()
+                        .coerceToColumn(
+                                new ExpressionBinder(Environment.of(context), Scope.EMPTY, Clause.DEFAULT)
+                                        .bind(SqlParser.parseExpression(value.sql())),
+                                column,
+                                0));
     }
 
     private <T> T bindStoredText(

@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
 import com.sonmar.common.type.DataType;
@@ -23,6 +25,7 @@ import com.sonmar.sql.syntax.StatementNode.DeleteNode;
 import com.sonmar.sql.syntax.StatementNode.InsertNode;
 import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,12 @@ public final class StatementBinder {
                 .plan();
     }
 
+    /** Throws unless {@code value} is a valid default of {@code column}. */
+    public static void checkDefault(Column column, ColumnDefault value) {
+        BindContext context = new BindContext(SqlParser.parseViewQuery("SELECT"), _ -> Optional.empty(), List.of());
+        context.getNamedRelations().bindDefault(context, column, value);
+    }
+
     /** Throws unless {@code condition} is a valid row policy of {@code table}. */
     public static void checkPolicy(TableDefinition table, RowPolicy.Condition condition, TableLookup tables) {
         BindContext context = new BindContext(SqlParser.parseViewQuery("SELECT"), tables, List.of());
@@ -89,7 +98,7 @@ public final class StatementBinder {
                 new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
             case CreateTableNode create ->
                 resolveNewName(new BoundStatement.CreateTable(
-                        new CreateTableBinder(create).bind(), create.ifNotExists(), null));
+                        new CreateTableBinder(create).bind(), create.ifNotExists(), null, create.defaults()));
             case StatementNode.CreateTableAsNode create ->
                 resolveNewName(CreateTableBinder.bindWithQuery(create, bindQuery(create.query())));
             case StatementNode.ExplainNode explain -> {
@@ -107,7 +116,7 @@ public final class StatementBinder {
     private BoundStatement resolveNewName(BoundStatement.CreateTable create) {
         String name = context.getNamedRelations().resolveNewName(create.table().name());
         return new BoundStatement.CreateTable(
-                create.table().withIdentity(0, name), create.ifNotExists(), create.query());
+                create.table().withIdentity(0, name), create.ifNotExists(), create.query(), create.defaults());
     }
 
     private BoundStatement.Query bindQuery(QueryNode node) {

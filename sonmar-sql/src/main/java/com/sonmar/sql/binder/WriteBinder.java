@@ -2,6 +2,7 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,8 +55,15 @@ final class WriteBinder {
     }
 
     BoundStatement bindCopy(CopyFromNode copy) {
-        return new BoundStatement.CopyFrom(
-                table, resolveColumns(copy.columns()), CopyOptionsBinder.bind(copy.options()));
+        List<Integer> columns = resolveColumns(copy.columns());
+        List<Integer> defaultedColumns = listDefaultedColumns(columns);
+        if (!defaultedColumns.isEmpty()) {
+            throw SqlException.forUnsupported(
+                    reference.offset(),
+                    "a COPY that omits column \""
+                            + table.columns().get(defaultedColumns.getFirst()).name() + "\", which has a default,");
+        }
+        return new BoundStatement.CopyFrom(table, columns, CopyOptionsBinder.bind(copy.options()));
     }
 
     BoundStatement bindInsert(InsertNode insert) {
@@ -64,6 +73,13 @@ final class WriteBinder {
         if (source.body() instanceof QueryBody.ValuesList values && !source.hasOrderOrLimit()) {
             checkValueCount(insert, values.rows().getFirst().size(), columns.size());
             plan = bindValues(environment.withCommonTables(source.commonTables()), values, columns);
+            List<Integer> defaultedColumns = listDefaultedColumns(
+                    columns.subList(0, values.rows().getFirst().size()));
+            if (!defaultedColumns.isEmpty()) {
+                Relation rows = context.getRelations().createLeaf(plan);
+                plan = rows.project(addDefaults(rows.getColumns(), defaultedColumns))
+                        .toPlan();
+            }
         } else {
             BoundQuery query = new QueryBinder(environment).bind(source);
             checkValueCount(insert, query.outputs().size(), columns.size());
@@ -71,7 +87,12 @@ final class WriteBinder {
             for (int index = 0; index < query.outputs().size(); index++) {
                 assign(row, columns.get(index), query.outputs().get(index), reference.offset());
             }
-            plan = query.input().project(row).toPlan();
+            plan = query.input()
+                    .project(addDefaults(
+                            row,
+                            listDefaultedColumns(
+                                    columns.subList(0, query.outputs().size()))))
+                    .toPlan();
         }
         OnConflict onConflict = insert.onConflict() == null ? null : bindConflictClause(insert.onConflict());
         return new BoundStatement.Insert(
@@ -227,10 +248,32 @@ final class WriteBinder {
         return List.copyOf(row);
     }
 
-    /** The default of every column is NULL. */
     private void bindAssignedValue(ExpressionBinder binder, List<Expression> row, int column, ExpressionNode node) {
-        Expression value = node instanceof ExpressionNode.DefaultValue ? Coercions.UNTYPED_NULL : binder.bind(node);
+        Expression value = node instanceof ExpressionNode.DefaultValue ? bindDefault(column) : binder.bind(node);
         assign(row, column, value, node.offset());
+    }
+
+    /** Returns the indexes of the columns that have a default and are not among {@code givenColumns}. */
+    private List<Integer> listDefaultedColumns(List<Integer> givenColumns) {
+        Map<Integer, ColumnDefault> defaults = context.getNamedRelations().getColumnDefaults(table);
+        return IntStream.range(0, table.columns().size())
+                .filter(index -> defaults.containsKey(table.columns().get(index).id()) && !givenColumns.contains(index))
+                .boxed()
+                .toList();
+    }
+
+    private List<Expression> addDefaults(List<Expression> row, List<Integer> defaultedColumns) {
+        List<Expression> completed = new ArrayList<>(row);
+        defaultedColumns.forEach(index -> completed.set(index, bindDefault(index)));
+        return completed;
+    }
+
+    private Expression bindDefault(int index) {
+        Column column = table.columns().get(index);
+        NamedRelations relations = context.getNamedRelations();
+        return relations.getColumnDefaults(table).get(column.id()) instanceof ColumnDefault value
+                ? relations.bindDefault(context, column, value)
+                : Coercions.UNTYPED_NULL;
     }
 
     private void assign(List<Expression> row, int column, Expression value, int offset) {

@@ -13,21 +13,25 @@ import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
 import com.sonmar.sql.syntax.StatementNode.Option;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one CREATE TABLE after its first two keywords, and its parts that other statements share. */
 final class DefinitionParser {
     private static final Set<String> UNSUPPORTED_TABLE_ELEMENTS = Set.of("unique", "check", "foreign", "like");
     private static final Set<String> UNSUPPORTED_COLUMN_CLAUSES =
-            Keywords.toSet("default unique check references generated collate compression deferrable initially");
+            Keywords.toSet("unique check references generated collate compression deferrable initially");
     private static final Set<String> UNSUPPORTED_TABLE_CLAUSES =
             Keywords.toSet("as of partition inherits using tablespace on without");
 
     private final TokenStream tokens;
     private final QueryParser queries;
     private final List<ColumnDefinition> columns = new ArrayList<>();
+    private final Map<String, String> defaults = new HashMap<>();
     private List<Identifier> primaryKey = List.of();
 
     DefinitionParser(TokenStream tokens, QueryParser queries) {
@@ -55,7 +59,7 @@ final class DefinitionParser {
         List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
         skipCommitAction();
         refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
-        return new CreateTableNode(name, ifNotExists, columns, primaryKey, options);
+        return new CreateTableNode(name, ifNotExists, columns, primaryKey, options, defaults);
     }
 
     private StatementNode parseCreateTableAs(String name, boolean ifNotExists) {
@@ -73,12 +77,28 @@ final class DefinitionParser {
         if (!primaryKey.isEmpty()) {
             throw SqlException.forUnsupported(primaryKey.getFirst().offset(), "adding a primary key");
         }
+        if (defaults.containsKey(columns.getLast().name().name())) {
+            throw SqlException.forUnsupported(columns.getLast().name().offset(), "adding a column with a default");
+        }
         return columns.getLast();
     }
 
     /** Returns an encoded {@link RelationName}. */
     String parseRelationName() {
         return queries.parseTableName().toRelationName().encode();
+    }
+
+    /** Returns the text of the expression after DEFAULT, or null if it is NULL. */
+    @Nullable
+    String parseDefault() {
+        int startOffset = tokens.getOffset();
+        ShapeBuilder shape = new ShapeBuilder();
+        new QueryParser(tokens, shape).getExpressionParser().parseExpression();
+        if (shape.getParameterCount() > 0) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, startOffset, "a default cannot have parameters");
+        }
+        String sql = tokens.getTextSince(startOffset);
+        return sql.equalsIgnoreCase("null") ? null : sql;
     }
 
     boolean acceptTemporary() {
@@ -129,7 +149,10 @@ final class DefinitionParser {
                 notNull = true;
             } else if (tokens.acceptSequence("primary", "key")) {
                 setPrimaryKey(List.of(name));
-            } else if (!tokens.acceptSequence("default", "null")) {
+            } else if (tokens.accept("default")) {
+                String sql = parseDefault();
+                defaults.compute(name.name(), (_, _) -> sql);
+            } else {
                 refuseKeywords(UNSUPPORTED_COLUMN_CLAUSES);
                 tokens.expect("null");
                 nullable = true;

@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
@@ -223,6 +224,13 @@ final class SchemaCommandParser {
     }
 
     private Action parseColumnAction(String column) {
+        if (tokens.acceptSequence("drop", "default")) {
+            return new SchemaCommand.SetDefault(column, null);
+        }
+        if (tokens.acceptSequence("set", "default")) {
+            return new SchemaCommand.SetDefault(
+                    column, definitions.parseDefault() instanceof String sql ? new ColumnDefault(sql, "") : null);
+        }
         if (tokens.acceptSequence("drop", "not", "null")) {
             return new SchemaCommand.DropNotNull(column);
         }

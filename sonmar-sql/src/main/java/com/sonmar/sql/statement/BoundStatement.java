@@ -6,6 +6,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.format.CopyOptions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with resolved names and types. Its expressions are not folded, and depend on no session or cut. */
@@ -42,11 +43,16 @@ public sealed interface BoundStatement
     /** {@code source} outputs the primary key columns, in key order. */
     record Delete(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
 
-    /** The ID of {@code table} is 0; the catalog assigns the real one. CREATE TABLE AS has a {@code query}. */
+    /** The ID of {@code table} is 0; the catalog assigns the real one. CREATE TABLE AS has a {@code query}. {@code defaults} are not bound yet. */
     record CreateTable(
             TableDefinition table,
             boolean ifNotExists,
-            @Nullable Query query) implements BoundStatement {
+            @Nullable Query query,
+            Map<String, String> defaults) implements BoundStatement {
+        public CreateTable(TableDefinition table, boolean ifNotExists, @Nullable Query query) {
+            this(table, ifNotExists, query, Map.of());
+        }
+
         @Override
         public Parameters parameters() {
             return query == null ? Parameters.NONE : query.parameters();

@@ -1,5 +1,6 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
@@ -122,6 +123,9 @@ public sealed interface SchemaCommand extends Command {
     record DropColumn(String column, boolean ifExists, boolean cascade) implements Action {}
 
     record SetColumnType(String column, DataType type) implements Action {}
+
+    /** {@code value} is null for DROP DEFAULT. Its time zone is empty until the session sets it. */
+    record SetDefault(String column, @Nullable ColumnDefault value) implements Action {}
 
     record DropNotNull(String column) implements Action {}
 

@@ -4,9 +4,11 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The relations of one catalog version, by their stored names. */
@@ -54,5 +56,10 @@ public interface TableLookup {
     /** Returns what the role {@code readerId} reads of a table or view. */
     default ReadAccess resolveAccess(long relationId, long readerId) {
         return ReadAccess.UNRESTRICTED;
+    }
+
+    /** Returns the defaults of a table, by column ID. */
+    default Map<Integer, ColumnDefault> getColumnDefaults(long tableId) {
+        return Map.of();
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.sql.syntax;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a statement that needs planning. An empty column list means all columns. */
@@ -41,14 +42,24 @@ public sealed interface StatementNode
             @Nullable ExpressionNode where)
             implements StatementNode {}
 
-    /** {@code primaryKey} is empty if none is declared. */
+    /** {@code primaryKey} is empty if none is declared. {@code defaults} has the text of each DEFAULT, by column name. */
     record CreateTableNode(
             String name,
             boolean ifNotExists,
             List<ColumnDefinition> columns,
             List<Identifier> primaryKey,
-            List<Option> options)
-            implements StatementNode {}
+            List<Option> options,
+            Map<String, String> defaults)
+            implements StatementNode {
+        public CreateTableNode(
+                String name,
+                boolean ifNotExists,
+                List<ColumnDefinition> columns,
+                List<Identifier> primaryKey,
+                List<Option> options) {
+            this(name, ifNotExists, columns, primaryKey, options, Map.of());
+        }
+    }
 
     /** {@code columnNames} replace the first labels of {@code query}. */
     record CreateTableAsNode(

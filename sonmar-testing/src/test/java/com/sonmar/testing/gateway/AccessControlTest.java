@@ -26,7 +26,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Roles, owners, grants, row policies and schemas. What PostgreSQL also has is compared with it. */
+/** Roles, owners, grants, row policies, and what users define for themselves. What PostgreSQL also has is compared with it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AccessControlTest {
     private static final String DENIED = "42501";
@@ -94,6 +94,14 @@ class AccessControlTest {
                     .untilAsserted(() -> assertThat(admin.queryRows("""
                     SELECT table_name FROM sonmar.tables WHERE starts_with(table_name, 'pg_temp')
                     UNION ALL SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'pg_temp')""")).isEmpty());
+        }
+    }
+
+    @Test
+    void appliesColumnDefaults() throws Exception {
+        SERVERS.compareScript("default-statements.sql");
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.assertFails("0A000", "COPY counters (id) FROM STDIN");
         }
     }
 
