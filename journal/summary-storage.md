@@ -29,7 +29,6 @@ A summary must cover exactly its snapshot's rows, through late rows, imports, re
 
 ## Open
 
-- The cost to tiering at the peak rate is not measured. `SummaryBenchmark` prints the CPU time and the bytes for a row, and the time of a commit with six years of pages.
-- The table's task reads a round's files back to compute their cells, also after a shared round. The writers have the rows in memory, on all tiering nodes.
-- A summary that queries demanded is not dropped if its cells later become many.
+- The table's task reads a round's files back to compute their cells, also after a shared round, so one node does that for all. [Reading is a third](dense-history.md#the-cost-to-tiering) of the cost.
+- A backfill runs on that node too, and not on the scan pool.
 - There is no 10-second grain and no summary of a keyed table.

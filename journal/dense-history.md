@@ -1,0 +1,53 @@
+# Summaries on dense history
+
+## Problem
+
+Summaries had been tested for their answers, but never timed. The aim is that a panel over history starts for a new store within 250 ms, also after a restart, whatever the number of rows.
+`bench new-literals --change-rate 600` measures that on 366M rows, of which a holiday panel reads 155M.
+
+The figures are single runs on 8 Xeon cores that other work shared, at load averages of 60 to 280. They show large effects only, and profiles decided the rest.
+
+## The first version
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| After 117 s, one of the holiday panels' summaries was incomplete and one was missing. After a restart their cubes read 1.7 GB, and the p99 was 12 s. | One summary was backfilled at a time. A thread waited 20 ms for each row group, and all waited for the slowest file. | Waiting requests share a scan, files are fetched ahead, and compaction waits for the backfill's end. All were covered after 70 s, of which cubes took the cores for 30. A restart then read 0.17 GB. |
+| The same panels got four or five overlapping summaries. | A gateway asked only once a view had started, which took up to 30 s, in the order of the cubes. A query that timed out never asked. | It asks before the first execution, and requests gather for 1.5 s. They now get two. |
+| A summary by store, kind and channel was refused, with 1.5% cells. | The sample was two files, whatever part of a bucket they held. At the peak rate a file has 1% of a minute. | The frequencies of a sample's keys are extrapolated to the rows of a bucket, which the files' row counts give. |
+| Holiday hours got minute cells that nothing read. | The shortest affordable bucket was always chosen. | A request states whether hours serve all of its times. |
+| Three quarters of a cell scan tested the time, before the store. | The filter for the buckets came first. | It follows the query's own filters. |
+| Then half of a worker's time, apart from JIT compilation, decoded and compiled that filter: 570 of 1,100 samples, beside 95 for the scan. | It was a `CASE` with 160 branches, and the compiler examines each subtree again. | The ranges are one constant of one function. |
+
+## The order of cells
+
+A store's holiday panel needs at most 1,600 of 2.3M cells. In order of time it opened a file for each holiday, and tested every cell.
+
+| Order | Result |
+| --- | --- |
+| By time, and by store within a bucket | Built, for the last eight days. It skips blocks, but still opens a row group for each few hours. A cell went from 8.4 to 7.3 bytes. |
+| Each file by store, over many days | **Chosen for old times.** The 162 holiday hours are 14 files instead of 150, and a panel reads one row group of half of them. |
+| All files by store | Not built. Merging streams by time, and the last hour of a day's minute cells would be spread over all of its files. |
+
+The column is the integer dimension with the most values. Text dimensions are not sorted, because blocks have bounds only for integers.
+
+## The cost to tiering
+
+One round had been measured at 580 ns a row, and we took that for the cost of reading the written files back. **That guess was wrong:** it was the JIT compiler, which the process's CPU time included.
+A profile of four rounds has 70 ns a row, of which decoding is 20, assigning groups 21 and writing cells 10. So computing cells in the writers would save about a third, and was not built.
+
+`SummaryBenchmark` now omits the compiler's threads. For 40,000 cells a minute and 1% late rows, five rounds of 13.5M rows took 92 to 136 ns a row with the object store and garbage collection, and 0.08 to 0.12 bytes.
+Two of them compacted, for another 45 and 52 ns. Late rows make nearly all of those cells.
+
+| Budget | Choice | Rejected |
+| --- | --- | --- |
+| CPU | A model from the columns, measures and cells of a file, checked when a summary is to cover new rows. At the peak rate it admits one summary of about three dimensions. | Measuring rounds, which would drop summaries while the JIT compiler warms up or the host is busy |
+| Bytes | The files' actual sizes, checked before each step | The estimate alone, which a table sorted by a dimension misleads |
+| Sparse times | A request is refused as a whole once a step has too many cells. Requests of very different lengths are kept apart, so that an analyst's sparse years do not take the holidays with them. | Covering only dense hours. Nights would split the coverage into thousands of ranges, and no day bucket would be whole. |
+
+With six years of pages, which list 109,000 files, 500 commits kept the index at 127 to 129 entries. A round and its maintenance took 241 ms in the first hundred, and then 119 to 162 ms.
+
+## Why cubes and the history on disk remain
+
+They were to be deleted. But a summary is built from the same rows as a cube, later and on fewer threads, so it cannot serve dashboards that the cluster has never seen.
+It also needs few cells, which excludes sparse history, thresholds on amounts, products and customers; and it has no sketches. Without cubes each such panel would scan its history for every store.
+A view whose history is covered stops computing its cube ahead, and the idle cube is then evicted.
