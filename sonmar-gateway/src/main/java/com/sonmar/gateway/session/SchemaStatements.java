@@ -78,8 +78,7 @@ record SchemaStatements(GatewaySession session) {
         SourceCatalog sources = session.getServices().sources();
         Catalog catalog = switch (command) {
             case SourceCommand.Create create ->
-                sources.createSource(
-                        create.name(), createResolver().resolveName(create.tableName(), false), create.options());
+                sources.createSource(create.name(), resolveSourceTable(create.tableName()), create.options());
             case SourceCommand.Alter alter -> sources.alterSource(alter.name(), alter.options());
             case SourceCommand.Drop drop ->
                 sources.dropSource(
@@ -88,6 +87,16 @@ record SchemaStatements(GatewaySession session) {
                         message -> session.sendNotice(Client.Severity.WARNING, SqlState.WARNING, message));
         };
         PendingSchemaChanges.publishChange(session.getServices().cutResolver(), catalog);
+    }
+
+    /** A source would keep a temporary table from being dropped. */
+    private String resolveSourceTable(String encodedName) {
+        String name = createResolver().resolveName(encodedName, false);
+        if (session.getSearchPath().isTemporaryRelation(name)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "a Kafka source cannot load the temporary table \"%s\"", name);
+        }
+        return name;
     }
 
     private CommandResolver createResolver() {
