@@ -2,7 +2,6 @@ package com.sonmar.execution.mirror;
 
 import com.sonmar.common.memory.MemoryTree;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -11,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** Values whose sizes change, in a share of the heap that shrinks while requests need it. Thread-safe. */
 final class SizedLruCache {
     private static final int ENTRY_BYTES = 4096;
-
-    /** The rest is for the growth of the values. */
-    private static final double FULL_FRACTION = 0.75;
 
     private final long idleTimeoutNanos;
     private final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
@@ -48,18 +44,15 @@ final class SizedLruCache {
         evictEntries();
     }
 
-    /** Returns whether a new value would soon displace one that was used within {@code period}. */
-    synchronized boolean isFull(Duration period) {
-        long activeBytes = sizeInBytes;
-        for (Iterator<Entry> oldest = entries.values().iterator();
-                activeBytes > FULL_FRACTION * limitBytes && oldest.hasNext(); ) {
-            Entry entry = oldest.next();
-            if (System.nanoTime() - entry.lastUseNanos < period.toNanos()) {
-                return true;
-            }
-            activeBytes -= entry.sizeInBytes;
-        }
-        return false;
+    /** Returns the bytes that new values can take without displacing one that was used within {@code period}. */
+    synchronized long getFreeBytes(Duration period) {
+        long nowNanos = System.nanoTime();
+        return limitBytes
+                - sizeInBytes
+                + entries.values().stream()
+                        .takeWhile(entry -> nowNanos - entry.lastUseNanos >= period.toNanos())
+                        .mapToLong(Entry::sizeInBytes)
+                        .sum();
     }
 
     private synchronized long getSizeInBytes() {

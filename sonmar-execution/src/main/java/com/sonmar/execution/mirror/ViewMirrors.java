@@ -35,6 +35,9 @@ public final class ViewMirrors {
     /** A mirror, with its indexes and removed rows, takes up to about this many times the bytes of its states. */
     private static final int MIRROR_SIZE_FACTOR = 6;
 
+    /** A new mirror may take this fraction of the free memory, so that the largest are refused first and the others can grow. */
+    private static final double MAX_FREE_FRACTION = 0.25;
+
     private final long maxBytes;
     private final AtomicLong nextMirrorId = new AtomicLong();
 
@@ -43,7 +46,9 @@ public final class ViewMirrors {
 
     private final Cache<Integer, List<Long>> tableIdsByShape =
             CacheBuilder.newBuilder().maximumSize(MAX_SHAPE_COUNT).build();
-    private final Cache<Integer, Boolean> oversizedShapes = CacheBuilder.newBuilder()
+
+    /** The sizes of the mirrors that found no room. */
+    private final Cache<Integer, Long> refusedSizesByShape = CacheBuilder.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)
             .expireAfterWrite(IDLE_TIMEOUT)
             .build();
@@ -61,9 +66,6 @@ public final class ViewMirrors {
      */
     public Optional<ViewMirror.Version> refreshMirror(
             Fragment fragment, int shape, Function<List<ChangeCursor>, Optional<List<Batch>>> reader) {
-        if (oversizedShapes.getIfPresent(shape) != null) {
-            return Optional.empty();
-        }
         Map<ChangeCursor, ViewMirror.Version> starts = new LinkedHashMap<>();
         for (long tableId : Objects.requireNonNullElse(tableIdsByShape.getIfPresent(shape), List.<Long>of())) {
             if (entries.findValue(tableId) instanceof ViewMirror mirror) {
@@ -71,8 +73,9 @@ public final class ViewMirrors {
                 starts.put(newest.cursor(), newest);
             }
         }
-        if (starts.isEmpty() && entries.isFull(ACTIVE_PERIOD)) {
-            // Mirrors that displaced each other would each be transferred and indexed at every refresh.
+        if (refusedSizesByShape.getIfPresent(shape) instanceof Long refusedBytes
+                && (starts.isEmpty() || refusedBytes > MAX_FREE_FRACTION * maxBytes)
+                && !hasRoom(refusedBytes)) {
             return Optional.empty();
         }
         if (!(reader.apply(List.copyOf(starts.keySet())).orElse(null) instanceof List<Batch> batches)) {
@@ -81,20 +84,31 @@ public final class ViewMirrors {
         RetractableAggregation aggregation =
                 new RetractableAggregation((FragmentOutput.PartialAggregate) fragment.output());
         GroupChanges changes = GroupChanges.fromBatches(batches, aggregation.getStateTypes());
-        ViewMirror.Version start = changes.start() == null ? null : requireNonNull(starts.get(changes.start()));
-        if (start == null && MIRROR_SIZE_FACTOR * Batches.getFlatSizeInBytes(changes.states()) > maxBytes) {
-            oversizedShapes.put(shape, true);
+        if (changes.start() instanceof ChangeCursor cursor) {
+            ViewMirror.Version start = requireNonNull(starts.get(cursor));
+            ViewMirror.Version version = start.mirror()
+                    .applyChanges(start, changes, fragment.context().nowMicros());
+            retainMirror(shape, cursor.tableId(), start.mirror());
+            return Optional.of(version);
+        }
+        long estimatedBytes = MIRROR_SIZE_FACTOR * Batches.getFlatSizeInBytes(changes.states());
+        boolean isAdmitted = hasRoom(estimatedBytes);
+        if (!isAdmitted) {
+            refusedSizesByShape.put(shape, estimatedBytes);
+        }
+        if (estimatedBytes > MAX_FREE_FRACTION * maxBytes) {
             return Optional.empty();
         }
-        ViewMirror.Version version = start == null
-                ? new ViewMirror(
-                                nextMirrorId.incrementAndGet(),
-                                aggregation,
-                                changes,
-                                fragment.context().timeZone())
-                        .getNewestVersion()
-                : start.mirror().applyChanges(start, changes, fragment.context().nowMicros());
-        retainMirror(shape, changes.end().tableId(), version.mirror());
+        // A mirror that is not admitted serves only this query.
+        ViewMirror mirror = new ViewMirror(
+                nextMirrorId.incrementAndGet(),
+                aggregation,
+                changes,
+                fragment.context().timeZone());
+        ViewMirror.Version version = mirror.getNewestVersion();
+        if (isAdmitted) {
+            retainMirror(shape, changes.end().tableId(), mirror);
+        }
         return Optional.of(version);
     }
 
@@ -112,6 +126,11 @@ public final class ViewMirrors {
 
     public void recordStateSize(Object definition, Object state, long sizeInBytes) {
         entries.putValue(definition, state, sizeInBytes);
+    }
+
+    /** Mirrors that displaced each other would each be transferred and indexed at every refresh. */
+    private boolean hasRoom(long mirrorBytes) {
+        return mirrorBytes <= MAX_FREE_FRACTION * entries.getFreeBytes(ACTIVE_PERIOD);
     }
 
     private void retainMirror(int shape, long tableId, ViewMirror mirror) {

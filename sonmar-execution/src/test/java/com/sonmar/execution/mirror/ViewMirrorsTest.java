@@ -87,14 +87,21 @@ class ViewMirrorsTest {
     }
 
     @Test
-    void fullCacheAdmitsNoNewMirror() {
-        ViewMirrors small = new ViewMirrors(1 << 20);
+    void largeMirrorDisplacesNoActiveOne() {
+        ViewMirrors small = new ViewMirrors(2 << 20);
         table.addStates(toStates(LongStream.range(0, KEY_COUNT).boxed().toList()));
         assertThat(small.refreshMirror(FRAGMENT, 1, this::readChanges)).isPresent();
-        small.recordStateSize("state", "", 700 << 10);
+        small.recordStateSize("state", "", 1 << 20);
 
-        assertThat(small.refreshMirror(FRAGMENT, 2, this::readChanges)).isEmpty();
-        assertThat(small.refreshMirror(FRAGMENT, 1, this::readChanges)).isPresent();
+        assertThat(small.refreshMirror(FRAGMENT, 2, this::readChanges))
+                .as("the query that finds no room")
+                .isPresent();
+        assertThat(small.refreshMirror(FRAGMENT, 2, this::readChanges))
+                .as("the next query")
+                .isEmpty();
+        assertThat(small.refreshMirror(FRAGMENT, 1, this::readChanges))
+                .as("the admitted mirror")
+                .isPresent();
     }
 
     /** The replies to {@code laterRefreshCount} later requests arrive first. */
