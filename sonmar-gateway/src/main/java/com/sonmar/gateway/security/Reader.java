@@ -55,11 +55,13 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
     private ReadAccess resolveViewAccess(View view, long readerId, Permissions rights, Catalog definitions) {
         Catalog latest = permissions.catalog();
         RelationAccess access = latest.getAccess(view.id());
-        if (access.options().contains(AccessOption.SECURITY_INVOKER)
-                || latest.findView(view.id())
-                        .filter(current -> current.sql().equals(view.sql())
-                                && current.sources().equals(view.sources()))
-                        .isEmpty()) {
+        if (latest.findView(view.id())
+                .filter(current ->
+                        current.sql().equals(view.sql()) && current.sources().equals(view.sources()))
+                .isEmpty()) {
+            return ReadAccess.OUTDATED_VIEW;
+        }
+        if (access.options().contains(AccessOption.SECURITY_INVOKER)) {
             return ReadAccess.UNRESTRICTED;
         }
         Set<Integer> columnIds =

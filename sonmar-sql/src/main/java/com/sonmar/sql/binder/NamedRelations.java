@@ -92,6 +92,10 @@ final class NamedRelations {
             return null;
         }
         ReadAccess access = resolveAccess(view.id());
+        if (access.rejectsPolicies() && !policyTableIds.isEmpty()) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                    "a row policy reads view \"%s\", which has been replaced since this cut", view.name());
+        }
         long outerReaderId = readerId;
         readerId = access.sourceReaderId();
         BoundQuery query;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnIds the readable columns; null for all of them, and empty if the role may not read the relation
  * @param policies the policies of a table that apply to the role; null if row security does not
- * @param rejectsPolicies whether the session has turned {@code row_security} off, which makes a filtered read an error
+ * @param rejectsPolicies whether a policy on this relation, or one that reads it, is an error, as with {@code row_security} off
  * @param sourceReaderId the role with whose rights a view reads its sources
  * @param isBarrier whether a view has the option {@code security_barrier}
  */
@@ -24,4 +24,7 @@ public record ReadAccess(
     public static final long CURRENT_USER_ID = -1;
 
     public static final ReadAccess UNRESTRICTED = new ReadAccess(null, null, false, CURRENT_USER_ID, false);
+
+    /** That of a view's text that has since been replaced or dropped. It reads with the current user's rights, and no policy may rely on it. */
+    public static final ReadAccess OUTDATED_VIEW = new ReadAccess(null, null, true, CURRENT_USER_ID, false);
 }

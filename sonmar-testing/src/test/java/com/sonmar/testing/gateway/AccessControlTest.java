@@ -189,6 +189,23 @@ class AccessControlTest {
     }
 
     @Test
+    void givesAnOldCutNoPolicyOfAReplacedView() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER uma; CREATE TABLE regions AS SELECT n FROM generate_series(1, 3) n;
+                    CREATE VIEW open_regions AS SELECT n FROM generate_series(1, 3) n;
+                    GRANT SELECT ON regions TO uma; ALTER TABLE regions ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY listed ON regions USING (n IN (TABLE open_regions))""");
+            String token = admin.queryValue("SELECT sonmar.current_cut()");
+            admin.execute("CREATE OR REPLACE VIEW open_regions AS SELECT 1 AS n");
+            try (SqlClient uma = openClient("uma")) {
+                assertThat(uma.queryValue("TABLE regions")).isEqualTo("1");
+                uma.assertFails(DENIED, "/*+ cut('" + token + "') */ TABLE regions");
+            }
+        }
+    }
+
+    @Test
     void givesAnOldCutNoEarlierSchema() throws Exception {
         try (SqlClient admin = openClient("sonmar")) {
             admin.execute(
