@@ -42,6 +42,14 @@ in its first run, once a worker died and the standby started a view from its par
 
 Cubes and summaries cannot subtract a minimum, so they lose the affected times and days, and compute them again.
 
+A store and its successor share their segments for up to 2 s. The budget counted both, which would have evicted half of a full window at each erasure, and at each import too. A superseded store no longer counts.
+Its running loads are still lost, so erasures that follow each other within a second delay a cold start.
+
+## Imports
+
+A repeated import reloads a file whose rows are missing, on the assumption that retention has removed them. That would undo an erasure every night. The ledger now records which sources existed at the last erasure, and those are
+only reported. Recording the exact sources would need the identities of the files that a `DELETE` by time drops unread.
+
 ## The bytes
 
 The tiering task records two steps in the snapshot's erasure log. It purges the files once for all erasures of `tiering.purge-delay`. It records the removal only after it has checked the stored snapshots, the log's trim positions

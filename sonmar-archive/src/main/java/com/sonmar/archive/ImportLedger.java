@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param copies the digest of the source that an import last skipped at each path, unless a file was imported from it since
  * @param duplicatedDigests the digests of the sources that an import has found at two paths at once. Their {@code copies} outlast a replacement,
  *     so that the other path does not load the replaced rows again.
+ * @param erasedEndRow an erasure may have deleted any row whose import row number is below it
  */
-public record ImportLedger(List<Source> sources, Map<String, String> copies, Set<String> duplicatedDigests) {
+public record ImportLedger(
+        List<Source> sources, Map<String, String> copies, Set<String> duplicatedDigests, long erasedEndRow) {
     public static final ImportLedger EMPTY = new ImportLedger(List.of());
 
     public ImportLedger {
@@ -32,7 +34,7 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies, Set
     }
 
     public ImportLedger(List<Source> sources) {
-        this(sources, Map.of(), Set.of());
+        this(sources, Map.of(), Set.of(), 0);
     }
 
     /**
@@ -98,6 +100,15 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies, Set
                 .orElse(0);
     }
 
+    /** Returns whether rows of {@code source} may be missing on purpose, so that no import may restore them. */
+    public boolean mayHaveErasedRows(Source source) {
+        return source.firstImportRow() < erasedEndRow;
+    }
+
+    ImportLedger withErasure() {
+        return new ImportLedger(sources, copies, duplicatedDigests, Math.max(erasedEndRow, findNextImportRow()));
+    }
+
     ImportLedger withImport(SnapshotChange.Import change) {
         List<Source> newSources = Stream.concat(
                         withoutSources(change.replacedSources()).sources.stream(), change.sources().stream())
@@ -114,7 +125,7 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies, Set
         newCopies.values().removeIf(digest -> !digests.contains(digest) && !newDuplicatedDigests.contains(digest));
         digests.addAll(newCopies.values());
         newDuplicatedDigests.retainAll(digests);
-        return new ImportLedger(newSources, newCopies, newDuplicatedDigests);
+        return new ImportLedger(newSources, newCopies, newDuplicatedDigests, erasedEndRow);
     }
 
     ImportLedger withoutSources(Set<Source> removedSources) {
@@ -123,6 +134,7 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies, Set
                         .filter(source -> !removedSources.contains(source))
                         .toList(),
                 copies,
-                duplicatedDigests);
+                duplicatedDigests,
+                erasedEndRow);
     }
 }

@@ -180,6 +180,8 @@ final class SnapshotWriter {
         ImportLedger ledger = archive.loadLedger(parent);
         if (change instanceof SnapshotChange.Import imported) {
             ledger = ledger.withImport(imported);
+        } else if (change instanceof SnapshotChange.Erasure) {
+            ledger = ledger.withErasure();
         }
         JsonFiles.write(archive.getStore(), location, ledger);
         return Optional.of(location);

@@ -9,6 +9,8 @@ import com.sonmar.archive.ImportLedger;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
@@ -59,7 +61,15 @@ public final class ErasureWriter {
             return;
         }
         ArchiveSnapshot snapshot = archive.loadSnapshot(head);
-        checkIdentitiesUnchanged(head, snapshot);
+        try {
+            checkIdentitiesUnchanged(head, snapshot);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.UNDEFINED_FILE) {
+                throw e;
+            }
+            throw new ErasureConflictException(
+                    head.definition().name(), "the snapshot that the transaction has read has expired");
+        }
         List<RowLocator.Match> matches = locator.findMatches(snapshot);
         long rowCount =
                 matches.stream().mapToLong(RowLocator.Match::getRowCount).sum();

@@ -29,6 +29,7 @@ final class SegmentStore implements AutoCloseable {
     private final PartitionMap partitions = new PartitionMap();
     private final PartitionLoader loader;
     private volatile long lastUseNanos = System.nanoTime();
+    private volatile boolean isSuperseded;
 
     SegmentStore(StoreSource source, SegmentBudget budget) {
         this.source = source;
@@ -73,6 +74,15 @@ final class SegmentStore implements AutoCloseable {
 
     PartitionLoader getLoader() {
         return loader;
+    }
+
+    /** Records that another store has inherited the rows of this one. */
+    void markSuperseded() {
+        isSuperseded = true;
+    }
+
+    boolean isSuperseded() {
+        return isSuperseded;
     }
 
     boolean isClosed() {

@@ -330,6 +330,7 @@ public final class SegmentStores implements AutoCloseable {
     private void startSuccessor(SegmentStore predecessor, TableCut cut, List<Integer> shards) {
         SegmentStore successor = new SegmentStore(new StoreSource(context, cut, shards), budget);
         successor.inheritRows(predecessor);
+        predecessor.markSuperseded();
         startStore(successor);
     }
 
@@ -483,13 +484,18 @@ public final class SegmentStores implements AutoCloseable {
     private long countChangeBytes(Medium medium) {
         return medium == Medium.DISK
                 ? 0
-                : stores.values().stream()
+                : streamCountedStores()
                         .mapToLong(store -> store.getChanges().getSizeInBytes())
                         .sum();
     }
 
+    /** A superseded store shares its rows with its successor, and closes within seconds. Counting both would evict half of a full budget. */
+    private Stream<SegmentStore> streamCountedStores() {
+        return stores.values().stream().filter(store -> !store.isSuperseded());
+    }
+
     private Stream<Partition> listPartitions(Medium medium) {
-        return stores.values().stream()
+        return streamCountedStores()
                 .flatMap(store -> store.getPartitions().getPartitions().stream())
                 .filter(partition -> partition.medium() == medium);
     }

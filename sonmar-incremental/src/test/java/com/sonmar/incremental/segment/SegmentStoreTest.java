@@ -232,6 +232,28 @@ class SegmentStoreTest extends StoreFixture {
     }
 
     @Test
+    void contentChangeDoesNotCountTheSharedRowsTwice() {
+        tables.appendRows(
+                "events",
+                IntStream.range(0, 20_000)
+                        .mapToObj(id -> TableFixture.drawRow(random, id, NOW))
+                        .toList(),
+                _ -> false);
+        String panel = "SELECT count(*), sum(id) FROM events WHERE t > now() - interval '1 minute'";
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            Function<CacheRequest.Delta, CacheResult> evaluator =
+                    delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
+            checkQuery(panel, tables.getPositions(), evaluator);
+            long byteCount = stores.getSizeInBytes(Medium.MEMORY);
+
+            tables.replaceEvents(TimeRanges.NONE, List.of(TableFixture.drawRow(random, -1, NOW - 100 * HOUR)));
+            checkQuery(panel, tables.getPositions(), evaluator);
+
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isLessThan(byteCount * 3 / 2);
+        }
+    }
+
+    @Test
     void keepsItsRowsThroughOutagesOfTheObjectStoreAndTheLog() {
         upsertRecentRows(0, 100);
         List<SqlState> failures = List.of(SqlState.IO_ERROR, SqlState.CANNOT_CONNECT_NOW);

@@ -179,6 +179,16 @@ class ErasureTest extends TwoSessionFixture {
     }
 
     @Test
+    void repeatedImportRestoresNoErasedRow(@TempDir Path directory) throws Exception {
+        first.execute("DROP TABLE u; CREATE TABLE u (id int, n bigint, at date) WITH (time_column = 'at')");
+        importRow(directory, "u", 1, 1);
+        first.execute("UPDATE u SET n = 2");
+
+        importRow(directory, "u", 1, 1);
+        assertRows("(SELECT id, n FROM u) u", "1:2");
+    }
+
+    @Test
     void pausedTableLosesOnlyArchivedRows() throws SQLException {
         first.execute("INSERT INTO u VALUES (1, 1); CALL sonmar.tier('u'); CALL sonmar.pause_tiering('u')");
         first.execute("INSERT INTO u VALUES (2, 2)");

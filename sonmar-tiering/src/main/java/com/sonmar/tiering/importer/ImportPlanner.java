@@ -103,6 +103,7 @@ final class ImportPlanner {
             if (missingRowCount == 0) {
                 return;
             }
+            boolean isReloadable = acceptsImports && !ledger.mayHaveErasedRows(source);
             long expiredRowCount = firstRetainedTime.isEmpty()
                     ? 0
                     : countExpiredRows(
@@ -114,8 +115,8 @@ final class ImportPlanner {
                             file.getPath(),
                             missingRowCount,
                             source.rowCount(),
-                            acceptsImports ? "removed by retention" : "updated, deleted or removed by retention"));
-            if (acceptsImports && missingRowCount > expiredRowCount) {
+                            isReloadable ? "removed by retention" : "updated, deleted or removed by retention"));
+            if (isReloadable && missingRowCount > expiredRowCount) {
                 if (!file.getIdentity().suppliesColumnsOf(source)) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                             "cannot reload the expired rows of %s, because its columns or directories no longer match the columns of table \"%s\" that they supplied; restore the names of those columns, or omit the file",
