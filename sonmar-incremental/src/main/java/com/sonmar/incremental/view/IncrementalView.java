@@ -54,14 +54,15 @@ final class IncrementalView {
     private volatile Version version;
     private volatile boolean hasState;
     private volatile long sizeInBytes;
+    private volatile long tableBytes;
     private volatile long lastUseNanos = System.nanoTime();
     private volatile long lastStepNanos = lastUseNanos;
     private volatile Usage usage = Usage.EXECUTED_ONCE;
     private volatile CacheRequest.@Nullable CubePurpose readAhead;
     private @Nullable SharedTask<CacheResult> start;
 
-    // Guarded by stateLock. A standby copy stays encoded until it is needed.
-    private @Nullable RetractableTable table;
+    // Guarded by stateLock. A standby copy or a packed state stays encoded until it is needed.
+    private volatile @Nullable RetractableTable table;
     private byte @Nullable [] encodedStates;
 
     /** What a state is a function of, beside the view's key. */
@@ -122,6 +123,15 @@ final class IncrementalView {
 
     long getSizeInBytes() {
         return sizeInBytes;
+    }
+
+    boolean hasTable() {
+        return table != null;
+    }
+
+    /** Returns the size that the state had when it was last a table. */
+    long getTableBytes() {
+        return tableBytes;
     }
 
     long getPlanBytes() {
@@ -231,6 +241,19 @@ final class IncrementalView {
         }
     }
 
+    /** Replaces the table with its encoded states. Their copy is reserved in {@code memory}. */
+    void packState(MemoryBudget memory) {
+        accessState(() -> {
+            if (table != null) {
+                byte[] states = BatchCodec.encodeTransient(copyStates(memory));
+                encodedStates = states;
+                table = null;
+                recordStateSize(states.length);
+            }
+            return this;
+        });
+    }
+
     /** Like {@link #accessState}, but returns nothing unless the view has the state of {@code expected}. */
     <T> Optional<T> accessVersion(Version expected, Supplier<T> action) {
         return accessState(() -> hasState && version == expected ? Optional.of(action.get()) : Optional.empty());
@@ -250,7 +273,7 @@ final class IncrementalView {
         }
     }
 
-    /** A standby's state is decoded if the pool of {@code memory} has room for that. */
+    /** An encoded state is decoded if the pool of {@code memory} has room for that. */
     RetractableTable getTable(MemoryBudget memory) {
         if (table == null) {
             try (MemoryBudget decoding = memory.createCopyBudget()) {
@@ -264,8 +287,9 @@ final class IncrementalView {
 
     void setTable(Version newVersion, RetractableTable newTable) {
         table = newTable;
+        tableBytes = newTable.getSizeInBytes();
         encodedStates = null;
-        publishState(newVersion, newTable.getSizeInBytes());
+        publishState(newVersion, tableBytes);
     }
 
     void setEncodedStates(Version newVersion, byte[] states) {
@@ -276,6 +300,7 @@ final class IncrementalView {
 
     void discardState() {
         hasState = false;
+        tableBytes = 0;
         table = null;
         encodedStates = null;
         recordStateSize(0);

@@ -64,6 +64,7 @@ public final class Views {
     private final ViewStarter starter;
     private final StandbySteps standbySteps;
     private final EarlySteps earlySteps;
+    private final StatePacker packer;
     private final Cache<IncrementalView, CacheOutcome> rejections = Caffeine.newBuilder()
             .executor(Runnable::run)
             .weakKeys()
@@ -91,6 +92,7 @@ public final class Views {
         standbySteps = new StandbySteps(stepper);
         starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
         earlySteps = new EarlySteps(stepper, starter, snapshots, committedPositions, threads);
+        packer = new StatePacker(pool, threads);
     }
 
     /** The output is reserved in {@code memory}. A view whose start finds no memory is tried again by its next request. */
@@ -168,6 +170,7 @@ public final class Views {
                     runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
             if (result.hasOutput()) {
                 earlySteps.scheduleSteps(view, target, arrivalNanos);
+                packer.packIfTooLarge(view);
             }
             return result;
         }
@@ -280,6 +283,7 @@ public final class Views {
     public long evictViews(long maxBytes) {
         demand.expireFilters();
         long copyBytes = viewCopies.evictCopies();
+        packer.packStates(registry.listViews(), maxBytes - copyBytes);
         return copyBytes + registry.evictViews(maxBytes - copyBytes);
     }
 

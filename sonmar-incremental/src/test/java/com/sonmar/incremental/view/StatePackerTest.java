@@ -1,0 +1,112 @@
+package com.sonmar.incremental.view;
+
+import static com.sonmar.incremental.TableFixture.NOW;
+import static com.sonmar.incremental.TableFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.incremental.LocalWorker;
+import com.sonmar.incremental.TableFixture;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StatePackerTest {
+    private static final List<String> PANELS = List.of(
+            "SELECT id, sum(amount) s, max(amount) FROM events WHERE t > now() - interval '1 minute' GROUP BY 1 ORDER BY s DESC, 1 LIMIT 5",
+            "SELECT id, sum(amount) s FROM events WHERE t > now() - interval '1 minute' AND store < 2 GROUP BY 1 ORDER BY s DESC, 1 LIMIT 5");
+
+    private final Random random = new Random(1);
+    private final MemoryPool pool = new MemoryPool(1 << 27, 1 << 27, null);
+    private final StatePacker packer = new StatePacker(pool, Runnable::run);
+    private TableFixture tables;
+    private LocalWorker worker;
+    private Views views;
+    private List<IncrementalView> viewsBySize;
+
+    @BeforeEach
+    void startViews(@TempDir Path directory) throws IOException {
+        tables = new TableFixture(directory, 1 << 28);
+        worker = new LocalWorker(tables);
+        views = new Views(worker, tables.getContext().snapshots(), tables::getPositions, pool, 1 << 26, _ -> {});
+        appendRows();
+        checkPanels(NOW);
+        checkPanels(NOW);
+        viewsBySize = views.listViews().stream()
+                .sorted(Comparator.comparingLong(IncrementalView::getSizeInBytes))
+                .toList();
+    }
+
+    @AfterEach
+    void closeTables() {
+        worker.close();
+        tables.close();
+    }
+
+    @Test
+    void idleViewsShrinkAndAreRefreshedWithoutARestart() {
+        List<Long> sizes = Transforms.mapList(viewsBySize, IncrementalView::getSizeInBytes);
+        packer.packStates(viewsBySize, Long.MAX_VALUE, viewsBySize.getFirst().getLastUseNanos());
+        assertThat(Transforms.mapList(viewsBySize, IncrementalView::getSizeInBytes))
+                .isEqualTo(sizes);
+
+        packer.packStates(
+                viewsBySize,
+                Long.MAX_VALUE,
+                System.nanoTime() + Duration.ofMinutes(1).toNanos());
+        for (int index = 0; index < sizes.size(); index++) {
+            assertThat(viewsBySize.get(index).getSizeInBytes()).isLessThan(sizes.get(index) / 3);
+        }
+        appendRows();
+        assertThat(checkPanels(NOW + 5 * SECOND)).containsOnly(CacheOutcome.REFRESHED);
+    }
+
+    @Test
+    void onlyTheLargestActiveViewIsPackedAfterEachRefresh() {
+        long smallBytes = viewsBySize.getFirst().getSizeInBytes();
+        long largeBytes = viewsBySize.getLast().getSizeInBytes();
+        for (int round = 1; round <= 3; round++) {
+            packer.packStates(viewsBySize, largeBytes, viewsBySize.getFirst().getLastUseNanos());
+            viewsBySize.forEach(packer::packIfTooLarge);
+            assertThat(viewsBySize.getFirst().getSizeInBytes()).isGreaterThan(smallBytes / 2);
+            assertThat(viewsBySize.getLast().getSizeInBytes()).isLessThan(largeBytes / 3);
+            assertThat(checkPanels(NOW + round * SECOND)).containsOnly(CacheOutcome.REFRESHED);
+        }
+    }
+
+    private void appendRows() {
+        tables.appendRows(
+                "events",
+                LongStream.range(0, 20_000)
+                        .mapToObj(id -> TableFixture.drawRow(random, id, NOW - random.nextLong(60 * SECOND)))
+                        .toList(),
+                _ -> false);
+    }
+
+    private List<CacheOutcome> checkPanels(long nowMicros) {
+        List<CacheOutcome> outcomes = new ArrayList<>();
+        for (String panel : PANELS) {
+            tables.checkQuery(panel, nowMicros, tables.getPositions(), (cut, fragment) -> {
+                CacheResult result = views.refreshView(
+                        new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null),
+                        pool.createBudget());
+                outcomes.add(result.getOutcome());
+                return result.batches();
+            });
+        }
+        return outcomes;
+    }
+}
