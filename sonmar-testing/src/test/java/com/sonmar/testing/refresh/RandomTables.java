@@ -32,6 +32,10 @@ final class RandomTables implements AutoCloseable {
     private final TestCluster cluster;
     private final SqlClient client;
     private final Random random;
+
+    /** Erasures have their own source, so that a seed's other statements do not depend on them. */
+    private final Random erasureRandom;
+
     private final Instant anchor;
     private final Path importDirectory;
     private final Consumer<String> trace;
@@ -47,6 +51,7 @@ final class RandomTables implements AutoCloseable {
         this.trace = trace;
         client = new SqlClient(cluster.openConnection());
         random = new Random(new Random(~seed).nextLong());
+        erasureRandom = new Random(new Random(seed + Integer.MAX_VALUE).nextLong());
         List.of("events", "orders", "stores").forEach(table -> names.put(table, table + "_" + seed));
         execute(
                 "CREATE TABLE $stores (store integer PRIMARY KEY, area text, rate numeric(6,3), zone text, opened timestamptz)");
@@ -80,16 +85,23 @@ final class RandomTables implements AutoCloseable {
         }
     }
 
-    /** Writes through the log, and changes no name. */
+    /** Changes no name. */
     void changeRows() throws SQLException {
         switch (random.nextInt(12)) {
             case 0, 1, 2 -> insertRows("$events", drawNewIds());
             case 3 -> insertRows("$orders", drawNewIds());
-            case 4, 5 -> insertRows("$orders", drawExistingIds());
-            case 6 -> execute("DELETE FROM $orders WHERE " + drawCondition());
-            case 7, 8, 9 -> execute("UPDATE $orders SET " + drawAssignment() + " WHERE " + drawCondition());
+            case 4, 5 -> insertRows("$orders", drawExistingIds(random));
+            case 6 -> execute("DELETE FROM $orders WHERE " + drawCondition(random));
+            case 7, 8, 9 -> execute("UPDATE $orders SET " + drawAssignment(random) + " WHERE " + drawCondition(random));
             case 10 -> upsertStores(random.ints(2, 0, FactRow.STORE_COUNT).distinct());
             default -> execute("DELETE FROM $stores WHERE store = " + random.nextInt(FactRow.STORE_COUNT));
+        }
+        while (erasureRandom.nextInt(5) == 0) {
+            String condition = drawCondition(erasureRandom).replace("$orders", "$events");
+            execute((erasureRandom.nextBoolean()
+                            ? "DELETE FROM $events"
+                            : "UPDATE $events SET " + drawAssignment(erasureRandom))
+                    + " WHERE " + condition);
         }
     }
 
@@ -146,25 +158,26 @@ final class RandomTables implements AutoCloseable {
         }
     }
 
-    private String drawAssignment() {
+    private String drawAssignment(Random source) {
         return drawElement(
-                random,
+                source,
                 List.of(
                         "$amount = $amount + 1.5",
                         "$amount = NULL, score = 1",
-                        "kind = 'kind" + random.nextInt(7) + "', $extra = 2",
-                        "store = " + random.nextInt(FactRow.STORE_COUNT),
+                        "kind = 'kind" + source.nextInt(7) + "', $extra = 2",
+                        "store = " + source.nextInt(FactRow.STORE_COUNT),
                         "quantity = quantity",
-                        "$t = $t + interval '" + random.nextInt(-90, 90) + " minutes'",
-                        "$t = '" + FactRow.drawTime(random, anchor) + "'"));
+                        "$t = $t + interval '" + source.nextInt(-90, 90) + " minutes'",
+                        "$t = '" + FactRow.drawTime(source, anchor) + "'"));
     }
 
-    private String drawCondition() {
-        return switch (random.nextInt(8)) {
+    private String drawCondition(Random source) {
+        return switch (source.nextInt(8)) {
             case 0 -> "$amount = (SELECT max($amount) FROM $orders) OR $t = (SELECT min($t) FROM $orders)";
-            case 1 -> "score NOT BETWEEN -100 AND 100 AND id % 2 = " + random.nextInt(2);
-            case 2 -> "kind >= 'kind5' OR customer = " + random.nextInt(400);
-            default -> drawExistingIds().mapToObj(Long::toString).collect(Collectors.joining(", ", "id IN (", ")"));
+            case 1 -> "score NOT BETWEEN -100 AND 100 AND id % 2 = " + source.nextInt(2);
+            case 2 -> "kind >= 'kind5' OR customer = " + source.nextInt(400);
+            default ->
+                drawExistingIds(source).mapToObj(Long::toString).collect(Collectors.joining(", ", "id IN (", ")"));
         };
     }
 
@@ -175,8 +188,8 @@ final class RandomTables implements AutoCloseable {
     }
 
     /** Half of the draws are from a few keys, which therefore change several times between two refreshes. */
-    private LongStream drawExistingIds() {
-        return random.longs(1 + random.nextInt(30), 0, random.nextBoolean() ? 40 : nextId)
+    private LongStream drawExistingIds(Random source) {
+        return source.longs(1 + source.nextInt(30), 0, source.nextBoolean() ? 40 : nextId)
                 .distinct();
     }
 
