@@ -26,7 +26,7 @@ an earlier trial with fewer carrier threads helped.
 
 | Workers' options | Compilers, core-seconds | No panel fails after | Worst 5 s p99 when a worker returns |
 | --- | --- | --- | --- |
-| None, with the default 2 C2 threads | 91 in 60 s | Over 60 s | Not run |
+| None, with 3 C2 threads | 91 in 60 s | Over 60 s | Not run |
 | No profiling delay; vector loops compiled early, in the foreground and by themselves; 4 C2 threads | 103 | 80 s | 6,681 ms |
 | Those, with `FreqInlineSize=100` and `InlineSmallCode=800`, also on the gateway | 48 | 65 s; 45 s in a run at a lower load average | 1,799 ms |
 
