@@ -1,6 +1,7 @@
 package com.sonmar.benchmark.data;
 
 import java.util.BitSet;
+import java.util.List;
 
 /** A buffer of rows of one table, as columns. */
 public final class Rows {
@@ -12,6 +13,24 @@ public final class Rows {
     public Rows(Table table, int capacity) {
         this.table = table;
         table.getFields().forEach(field -> columns[field.ordinal()] = new long[capacity]);
+    }
+
+    /** Returns the rows of {@code parts}, which are of one table, in order. */
+    public static Rows concatenate(List<Rows> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        Rows result = new Rows(
+                parts.getFirst().table,
+                parts.stream().mapToInt(Rows::getRowCount).sum());
+        for (Rows part : parts) {
+            for (Field field : result.table.getFields()) {
+                System.arraycopy(part.getColumn(field), 0, result.getColumn(field), result.rowCount, part.rowCount);
+            }
+            part.deletes.stream().forEach(row -> result.markDelete(result.rowCount + row));
+            result.rowCount += part.rowCount;
+        }
+        return result;
     }
 
     public Table getTable() {

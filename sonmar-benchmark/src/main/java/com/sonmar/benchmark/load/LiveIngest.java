@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,12 +23,13 @@ import java.util.stream.Stream;
 /**
  * Sends both tables' changes on a fixed schedule. A producer has one request in flight, which keeps each bucket in index
  * order, and puts all that is due into the next one. Latency is counted per tick, from the time that the tick was due.
- * A request is built before that time, unless the previous one is acknowledged too late.
+ * Rows are generated ahead. Their request is encoded before that time too, unless the previous one is acknowledged late.
  */
 public final class LiveIngest implements AutoCloseable {
     private static final long TICK_MICROS = 25_000;
     private static final Map<Table, Integer> PRODUCER_COUNTS = Map.of(Table.EVENTS, 4, Table.ORDERS, 2);
     private static final int MAX_REQUEST_ROWS = 50_000;
+    private static final int GENERATED_TICK_COUNT = 12;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -81,6 +84,7 @@ public final class LiveIngest implements AutoCloseable {
                 }
             }
         });
+        producers.forEach(producer -> threads.submit(producer::generateTicks));
         producers.forEach(producer -> threads.submit(producer::sendChanges));
     }
 
@@ -172,6 +176,7 @@ public final class LiveIngest implements AutoCloseable {
         private final ChangeStream stream;
         private final int number;
         private final int producerCount;
+        private final BlockingQueue<Rows> generatedTicks = new ArrayBlockingQueue<>(GENERATED_TICK_COUNT);
         private final long[] remainingStoredCounts;
         /** An earlier run may have sent all that was due at this one's launch. */
         private final long initialSentTick;
@@ -199,7 +204,7 @@ public final class LiveIngest implements AutoCloseable {
                                 launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
                 long endTick =
                         startTick + Math.clamp((sendMicros - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
-                Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
+                Rows rows = takeTicks(endTick - startTick);
                 Runnable write = target.prepareWrite(
                         rows, stream.getTable().getSqlName() + "-" + launchMicros + "-" + number + "-" + startTick);
                 Micros.sleepUntil(sendMicros);
@@ -211,6 +216,28 @@ public final class LiveIngest implements AutoCloseable {
                 acknowledgedTick = endTick;
                 acknowledgedRowCount.add(rows.getRowCount());
             }
+        }
+
+        void generateTicks() {
+            try {
+                for (long tick = 0; !threads.isShutdown(); tick++) {
+                    generatedTicks.put(generateRows(getIndex(tick), getIndex(tick + 1)));
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+        }
+
+        private Rows takeTicks(long tickCount) {
+            List<Rows> ticks = new ArrayList<>();
+            try {
+                while (ticks.size() < tickCount) {
+                    ticks.add(generatedTicks.take());
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+            return Rows.concatenate(ticks);
         }
 
         private void recordLatencies(long startTick, long endTick) {
