@@ -21,8 +21,9 @@ import java.util.concurrent.CompletableFuture;
  * those that wait share the next group's parts and request. There is no timer. Thread-safe.
  */
 public final class GroupCommitter {
-    private static final int MAX_GROUP_COUNT_PER_SHARD = 2;
-    private static final int MAX_MULTI_SHARD_GROUP_COUNT = 4;
+    /** One group can be staged while another is committed. More would only be smaller, at the same fixed cost each. */
+    private static final int MAX_IN_FLIGHT_COUNT = 2;
+
     private static final long MAX_MEMBER_BYTES = 256 << 10;
     private static final long MAX_GROUP_BYTES = 2 << 20;
     private static final int SEVERAL_SHARDS = -1;
@@ -70,8 +71,7 @@ public final class GroupCommitter {
 
     private synchronized boolean enqueueIfBusy(Target target, Member member) {
         MemberQueue queue = queues.computeIfAbsent(target, _ -> new MemberQueue());
-        if (queue.inFlightCount
-                == (target.shard() == SEVERAL_SHARDS ? MAX_MULTI_SHARD_GROUP_COUNT : MAX_GROUP_COUNT_PER_SHARD)) {
+        if (queue.inFlightCount == MAX_IN_FLIGHT_COUNT) {
             return queue.waiting.add(member);
         }
         queue.inFlightCount++;
