@@ -64,7 +64,15 @@ into its one queue. A probe synced 64 KiB every 2 ms beside 256 files of 4 MiB, 
 
 So paced syncs are harmless, and any file that grows without them is a later stall. Segment files were then synced one by one, at 32 MiB/s.
 
-The load generator changed at the same time: it now builds a body before its due time. That takes about 6 ms off each latency, and is no gain of the product.
+The load generator changed at the same time: it builds a body before its due time. That takes an estimated 6 ms off each latency, and is no gain of the product.
+With both, commit fa16d355 had a p99 of 154, 154, 210 and 149 ms in four runs on the idle machine. The regression was gone, and the target still missed.
+
+| Guess for the remainder | Finding |
+| --- | --- |
+| The object store's deletions, through `discard` | Wrong on this disk. Beside back-to-back deletions of 16 MiB files, the probe's slowest sync took 6 ms, as it did when idle. |
+| Its writes | Beside 800 MB/s in steps of 4 MiB, the median rose from 0.3 to 2.2 ms, and the slowest took 8 ms. Rounds are now [spread](tiering-cost.md#spreading-a-round) anyway. |
+| The generator extends each stall | By arithmetic, the rows that fall due in 70 ms took it another 20 ms. It now generates rows ahead; this too is no gain of the product. |
+| A pause that all requests share | Open. Key lookups had a p99 of 67 to 82 ms in the same runs. The report's line of longest stalls was added to find it. |
 
 ## Garbage collection in log nodes
 

@@ -105,6 +105,29 @@ It was removed: no real deployment gains, a benchmark on one machine would stop 
 The log nodes' `write_bytes` was 1,514 MiB/s for 130 MiB/s of writes. Linux 6.16 and later caches an ext4 file in folios of the size of its first writes, which were 1 MiB of zeros,
 and counts and visits a whole folio for each append. With zeros in writes of 32 KiB, an append of 14 KB with its sync takes 23 to 31 µs of CPU time instead of 32 to 40, in three pairs.
 
+## Statements and small requests on a Xeon
+
+These are single runs on 8 cores of a Xeon with a load average of 50 to 200, with compilation. Differences below 10% are within their noise.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A load's request digest is a CRC of 64 bits instead of SHA-256, and its retained body is allocated once | Share of the gateway's samples at 700,000 Arrow rows/s | 9% and at least 3% | Not timed |
+| Socket reads of 64 KiB, no regular expression for plain numbers and ISO timestamps, a cached time zone | Gateway µs a row, JDBC batches | 24.9 | 23.3 |
+| The same | Gateway µs a row, literal rows | 30.1 | 28.8 |
+
+We expected a quarter from the second change, since those methods were about 20% of the literal rows' profile. Both paths are otherwise flat.
+pgjdbc sends `Sync` every 256 statements, so a batch of 1,000 rows is four commits to 16 shards. Each socket read also costs a cut round, since a statement must see DDL that preceded it.
+Only a third of the gateway's time is in executing the statements, so evaluating a batch as columns could not even halve it.
+
+| Groups of small writes in flight, with 64 clients | Requests/s | Log, µs a request | Workers |
+| --- | --- | --- | --- |
+| 4 | 4,854 | 357 | 142 |
+| **2** | 5,398 | 309 | 124 |
+| 1 | 5,359 | 279 | 91 |
+
+Two are kept, so that one slow group does not stop the next. A request also costs the gateway about 280 µs and the load generator 330 µs, whatever the groups. 20,000 a second
+would take 12 such cores for those two alone. In a loop, reading its Arrow stream takes 29 µs, routing it 4 µs, and encoding it 39 µs. The rest is spread over the JDK's HTTP server and client, wakeups and the transaction.
+
 ## Not tried
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for
