@@ -104,6 +104,14 @@ final class RefreshForecast {
         return new Schedule(refresh, planSteps());
     }
 
+    /** Returns the rounded mean of the recent intervals between refreshes, or {@code Long.MAX_VALUE} before the second refresh. */
+    synchronized long estimateIntervalSeconds() {
+        long count = lastRefresh instanceof Refresh last ? Math.min(last.sequence, INTERVAL_COUNT) : 0;
+        return count == 0
+                ? Long.MAX_VALUE
+                : Math.round((double) Arrays.stream(intervalNanos).sum() / count / TimeUnit.SECONDS.toNanos(1));
+    }
+
     boolean isLast(Refresh refresh) {
         return lastRefresh instanceof Refresh last && last.sequence == refresh.sequence;
     }

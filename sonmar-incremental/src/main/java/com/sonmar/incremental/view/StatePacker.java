@@ -4,13 +4,16 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 
 /**
- * Keeps the states of some views bit-packed between their steps, in about a sixth of the memory: those that are idle and, if the others
- * do not fit, the largest. Unpacking a state costs far less than computing an evicted one again. Thread-safe.
+ * Keeps the states of some views bit-packed between their steps, in a fraction of the memory: those that are idle and, if the others do
+ * not fit, those that are refreshed least often. Unpacking a state reads its groups, and computing an evicted one all of its rows. Thread-safe.
  */
 final class StatePacker {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
@@ -18,54 +21,55 @@ final class StatePacker {
     /** A view that has just been stepped early is about to be refreshed. */
     private static final Duration MIN_TIME_SINCE_STEP = Duration.ofSeconds(2);
 
+    /** A view that is refreshed more often would spend most of its time unpacking. */
+    private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(4);
+
     private static final long MIN_TABLE_BYTES = 64 << 10;
 
     /** The rest of the views' budget is for packed states, and for their tables during a step. */
-    private static final double MAX_UNPACKED_FRACTION = 0.6;
+    private static final double MAX_UNPACKED_FRACTION = 0.75;
 
     private final MemoryPool pool;
     private final Executor threads;
-    private volatile long maxUnpackedTableBytes = Long.MAX_VALUE;
+    private volatile Set<IncrementalView> excessViews = Set.of();
+
+    private record Candidate(IncrementalView view, long intervalSeconds, long tableBytes) {}
 
     StatePacker(MemoryPool pool, Executor threads) {
         this.pool = pool;
         this.threads = threads;
     }
 
-    /** Packs those of {@code views} that are idle or too large, and decides which are too large for {@code maxBytes}. One thread calls it. */
+    /** Packs the idle ones of {@code views}, and chooses those of the others that exceed {@code maxBytes}. One thread calls it. */
     void packStates(List<IncrementalView> views, long maxBytes) {
         packStates(views, maxBytes, System.nanoTime());
     }
 
     void packStates(List<IncrementalView> views, long maxBytes, long nowNanos) {
-        Predicate<IncrementalView> isIdle = view -> nowNanos - view.getLastUseNanos() >= IDLE_TIMEOUT.toNanos();
-        maxUnpackedTableBytes = findMaxTableBytes(
-                views.stream()
-                        .filter(view -> view.getUsage() != IncrementalView.Usage.STANDBY && !isIdle.test(view))
-                        .mapToLong(IncrementalView::getTableBytes)
-                        .sorted()
-                        .toArray(),
-                (long) (MAX_UNPACKED_FRACTION * maxBytes));
+        List<Candidate> active = new ArrayList<>();
         for (IncrementalView view : views) {
-            if (view.hasTable()
-                    && view.getTableBytes() >= MIN_TABLE_BYTES
-                    && (isIdle.test(view) || isTooLarge(view))
+            if (view.getTableBytes() < MIN_TABLE_BYTES) {
+                continue;
+            }
+            boolean isIdle = nowNanos - view.getLastUseNanos() >= IDLE_TIMEOUT.toNanos();
+            if (!isIdle && view.getUsage() != IncrementalView.Usage.STANDBY) {
+                active.add(new Candidate(view, view.getForecast().estimateIntervalSeconds(), view.getTableBytes()));
+            }
+            if ((isIdle || excessViews.contains(view))
+                    && view.hasTable()
                     && nowNanos - view.getLastStepNanos() >= MIN_TIME_SINCE_STEP.toNanos()
                     && !view.isLocked()) {
                 packState(view);
             }
         }
+        excessViews = findExcessViews(active, (long) (MAX_UNPACKED_FRACTION * maxBytes));
     }
 
     /** Call it after each refresh that {@code view} has answered. */
-    void packIfTooLarge(IncrementalView view) {
-        if (isTooLarge(view)) {
+    void packIfInExcess(IncrementalView view) {
+        if (excessViews.contains(view)) {
             threads.execute(() -> packState(view));
         }
-    }
-
-    private boolean isTooLarge(IncrementalView view) {
-        return view.getTableBytes() > maxUnpackedTableBytes;
     }
 
     private void packState(IncrementalView view) {
@@ -77,16 +81,17 @@ final class StatePacker {
         }
     }
 
-    /** Returns the size up to which all tables of the ascending {@code tableBytes} fit {@code maxBytes}. */
-    private static long findMaxTableBytes(long[] tableBytes, long maxBytes) {
+    /** The cost of each byte that packing frees is proportional to the view's refresh rate. */
+    private static Set<IncrementalView> findExcessViews(List<Candidate> candidates, long maxBytes) {
+        candidates.sort(Comparator.comparingLong(Candidate::intervalSeconds).thenComparingLong(Candidate::tableBytes));
+        Set<IncrementalView> excess = new HashSet<>();
         long byteCount = 0;
-        for (long size : tableBytes) {
-            byteCount += size;
-            if (byteCount > maxBytes) {
-                // The next step may shrink the table a little.
-                return Math.max(MIN_TABLE_BYTES, size * 7 / 8);
+        for (Candidate candidate : candidates) {
+            byteCount += candidate.tableBytes;
+            if (byteCount > maxBytes && candidate.intervalSeconds >= MIN_REFRESH_INTERVAL.toSeconds()) {
+                excess.add(candidate.view);
             }
         }
-        return Long.MAX_VALUE;
+        return excess;
     }
 }

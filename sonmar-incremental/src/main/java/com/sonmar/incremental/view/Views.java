@@ -170,7 +170,7 @@ public final class Views {
                     runRequest(view, memory, phase -> answerRequest(view, target, effort, isRepeated, phase));
             if (result.hasOutput()) {
                 earlySteps.scheduleSteps(view, target, arrivalNanos);
-                packer.packIfTooLarge(view);
+                packer.packIfInExcess(view);
             }
             return result;
         }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +43,7 @@ class StatePackerTest {
         tables = new TableFixture(directory, 1 << 28);
         worker = new LocalWorker(tables);
         views = new Views(worker, tables.getContext().snapshots(), tables::getPositions, pool, 1 << 26, _ -> {});
-        appendRows();
+        appendRows(20_000);
         checkPanels(NOW);
         checkPanels(NOW);
         viewsBySize = views.listViews().stream()
@@ -70,27 +71,46 @@ class StatePackerTest {
         for (int index = 0; index < sizes.size(); index++) {
             assertThat(viewsBySize.get(index).getSizeInBytes()).isLessThan(sizes.get(index) / 3);
         }
-        appendRows();
+        appendRows(20_000);
         assertThat(checkPanels(NOW + 5 * SECOND)).containsOnly(CacheOutcome.REFRESHED);
     }
 
     @Test
-    void onlyTheLargestActiveViewIsPackedAfterEachRefresh() {
-        long smallBytes = viewsBySize.getFirst().getSizeInBytes();
-        long largeBytes = viewsBySize.getLast().getSizeInBytes();
-        for (int round = 1; round <= 3; round++) {
-            packer.packStates(viewsBySize, largeBytes, viewsBySize.getFirst().getLastUseNanos());
-            viewsBySize.forEach(packer::packIfTooLarge);
-            assertThat(viewsBySize.getFirst().getSizeInBytes()).isGreaterThan(smallBytes / 2);
-            assertThat(viewsBySize.getLast().getSizeInBytes()).isLessThan(largeBytes / 3);
-            assertThat(checkPanels(NOW + round * SECOND)).containsOnly(CacheOutcome.REFRESHED);
-        }
+    void onlyTheActiveViewsThatExceedTheBudgetAndAreRarelyRefreshedArePacked() {
+        IncrementalView small = viewsBySize.getFirst();
+        IncrementalView large = viewsBySize.getLast();
+        long bothBytes = small.getSizeInBytes() + large.getSizeInBytes();
+        assertThat(packActiveViews(2 * bothBytes, 5, 5)).isEmpty();
+        assertThat(packActiveViews(bothBytes, 5, 5)).containsExactly(large);
+        assertThat(packActiveViews(bothBytes, 10, 5)).contains(small);
+        assertThat(packActiveViews(0, 5, 1)).containsExactly(small);
     }
 
-    private void appendRows() {
+    /** Returns the views that are packed after a refresh, given the refresh intervals of the small and of the large one. */
+    private List<IncrementalView> packActiveViews(long maxBytes, int... intervalSeconds) {
+        for (int index = 0; index < intervalSeconds.length; index++) {
+            IncrementalView view = viewsBySize.get(index);
+            for (int refresh = 0; refresh < 20; refresh++) {
+                view.getForecast()
+                        .recordRefresh(
+                                view.getVersion().plan(),
+                                Duration.ofSeconds((long) refresh * intervalSeconds[index])
+                                        .toNanos());
+            }
+        }
+        packer.packStates(viewsBySize, maxBytes, viewsBySize.getFirst().getLastUseNanos() - TimeUnit.HOURS.toNanos(1));
+        viewsBySize.forEach(packer::packIfInExcess);
+        List<IncrementalView> packed =
+                viewsBySize.stream().filter(view -> !view.hasTable()).toList();
+        appendRows(100);
+        assertThat(checkPanels(NOW)).containsOnly(CacheOutcome.REFRESHED);
+        return packed;
+    }
+
+    private void appendRows(int rowCount) {
         tables.appendRows(
                 "events",
-                LongStream.range(0, 20_000)
+                LongStream.range(0, rowCount)
                         .mapToObj(id -> TableFixture.drawRow(random, id, NOW - random.nextLong(60 * SECOND)))
                         .toList(),
                 _ -> false);
