@@ -38,6 +38,16 @@ In [the alternating run](refresh-latency.md#each-change), the first version hedg
 On the varied workload it lost: with 40,000 changes/s and 600 queries/s, alternating for 88 s, the p99 was 35 ms without hedges and 41 with them, and the standby won only 28%. Wallboards send over 100 panels at once, so both
 groups are busy and every call is late. A busy owner keeps replying, and a paused one does not.
 
+The same workload then alternated between three variants for 195 s. The standard workload was not run again with the silence rule.
+
+| Hedges | Queries hedged | Won | p99 of the 15 of 51 cycles with medians below 8 ms | p99 of all cycles |
+| --- | --- | --- | --- | --- |
+| None | | | 67 | 85 |
+| When late | 8.1% | 40% | 55 | 86 |
+| When the owner is silent | 5.3% | 56% | 43 | 97 |
+
+So they help when one worker stalls, and not when the whole host does, as in most of these cycles.
+
 ## What refreshes wait for in a cold start
 
 One run of `bench dashboards --scale 0.001 --change-rate 50000` at 2,400 queries/s, on 32 shared AMD EPYC cores, with a timer around each phase of a refresh. The backlog ended after 30 s.
