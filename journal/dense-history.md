@@ -46,6 +46,21 @@ Two of them compacted, for another 45 and 52 ns. Late rows make nearly all of th
 
 With six years of pages, which list 109,000 files, 500 commits kept the index at 127 to 129 entries. A round and its maintenance took 241 ms in the first hundred, and then 119 to 162 ms.
 
+## When a query gets one
+
+We wanted `summary.min-rows` to be 20M, so that every restart gains. `bench dashboards --history dense --change-rate 600 --query-rate 600` spoke against that, in runs whose load averages differed too much to prove it:
+
+| Holiday panels start from | Panels that failed in the cold start | p99 of the 5 s in which the hour changes |
+| --- | --- | --- |
+| Cubes, with no summary | 0 | Not measured: the host stalled |
+| Cubes, beside the first version's backfill | 2,467 | 23 ms |
+| Summaries, in part | 5,176 | 115 ms |
+| Summaries, with the ranges as one constant | 15,636 | 227 ms |
+
+A backfill takes cores from the cubes that the first panels wait for. At the change of the hour all holiday panels start at once: a cube has been computed ahead and is read on the refresh threads,
+whereas cells are scanned by threads of the lowest priority, in part from the object store. So the default is 500M, where refilling cubes after a restart would exceed a panel's usual timeout
+(155M rows took 12 s). Filling cubes from cells, or fetching the next hour's cells ahead, might give both gains; neither was tried.
+
 ## Why cubes and the history on disk remain
 
 They were to be deleted. But a summary is built from the same rows as a cube, later and on fewer threads, so it cannot serve dashboards that the cluster has never seen.
