@@ -10,6 +10,7 @@ import com.sonmar.archive.erasure.TimeSelection;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.Part;
@@ -34,6 +35,10 @@ public final class ErasingWrite implements BufferedWrite {
     private final CutEvaluator cut;
     private final WriteMemoryPool.Reservation memory;
     private final @Nullable TableEntry readEntry;
+
+    /** A state of the table in which the stored rows were all present. */
+    private ReadVersion checkedVersion;
+
     private RowSelection storedRows;
     private List<Part> parts;
     private long rowCount;
@@ -45,6 +50,7 @@ public final class ErasingWrite implements BufferedWrite {
         this.memory = memory;
         cut.checkTableLayout();
         readEntry = cut.getPinnedCut().getCatalog().findTable(getTable().id()).orElse(null);
+        checkedVersion = ReadVersion.of(cut.getPinnedCut(), getTable());
         storedRows = new RowIdentities(getTable());
         parts = earlierParts;
     }
@@ -118,6 +124,15 @@ public final class ErasingWrite implements BufferedWrite {
             selectRows(false);
         }
         return (RowIdentities) storedRows;
+    }
+
+    /** Returns whether a commit outside the log may have removed one of the stored rows up to {@code later}. */
+    boolean needsCheck(PinnedCut later) {
+        return storedRows.getRowCount() > 0 && !checkedVersion.hasSameArchive(later.getCatalog(), getTable());
+    }
+
+    void markChecked(PinnedCut later) {
+        checkedVersion = ReadVersion.of(later, getTable());
     }
 
     /** With FROM or USING, a join can match a row several times. As in PostgreSQL, one match applies. */

@@ -1,10 +1,12 @@
 package com.sonmar.ingest.mutation;
 
+import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.erasure.RowIdentities;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -62,6 +64,12 @@ public final class OverlaidScan {
         if (scan.columns().contains(HiddenColumn.OFFSET.getIndex())) {
             overlaid.readLastOffsets(cut);
         }
+        for (ErasingWrite write : rows.listErasingWrites()) {
+            if (write.needsCheck(cut.getPinnedCut())) {
+                overlaid.checkRowsStored(write, cut);
+                write.markChecked(cut.getPinnedCut());
+            }
+        }
         return overlaid.createUnion(rows.listErasingWrites());
     }
 
@@ -74,27 +82,47 @@ public final class OverlaidScan {
         return (int) (Long.MAX_VALUE - identity);
     }
 
+    /** A concurrent UPDATE gives a row another identity, under which the scan would show it beside the transaction's own change. */
+    private void checkRowsStored(ErasingWrite write, CutEvaluator cut) {
+        DefinitionCheck.checkNotTruncated(cut.getPinnedCut().getCatalog(), write.getTable());
+        RowIdentities rows = write.getIdentities();
+        PlanNode stored = joinIdentities(JoinType.SEMI, TimeSelector.listTimeColumn(table), List.of(rows));
+        if (table.timeColumn() != null && rows.findTimeBounds().orElse(null) instanceof IntegerRange times) {
+            stored = TimeSelector.filterTimes(stored, times);
+        }
+        if (TimeSelector.countRows(stored, cut) != rows.getRowCount()) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "could not serialize access to table \"%s\": a concurrent commit has deleted or updated a row that this transaction has changed",
+                    table.name());
+        }
+    }
+
     private PlanNode omitErasedRows(List<ErasingWrite> writes) {
         List<RowIdentities> erased =
                 writes.stream().map(ErasingWrite::getIdentities).toList();
-        long rowCount = erased.stream().mapToLong(RowIdentities::getRowCount).sum();
-        if (rowCount == 0) {
-            return scan;
-        }
+        return erased.stream().allMatch(rows -> rows.getRowCount() == 0)
+                ? scan
+                : new PlanNode.Project(joinIdentities(JoinType.ANTI, scan.columns(), erased), Plans.getColumns(scan));
+    }
+
+    /** Joins the stored rows with {@code sets}. The outputs start with {@code scanColumns}. */
+    private PlanNode joinIdentities(JoinType joinType, List<Integer> scanColumns, List<RowIdentities> sets) {
         int identityColumn = HiddenColumn.ROW_IDENTITY.getIndex();
-        List<Integer> columns = new ArrayList<>(scan.columns());
+        List<Integer> columns = new ArrayList<>(scanColumns);
         if (!columns.contains(identityColumn)) {
             columns.add(identityColumn);
         }
-        PlanNode joined = new PlanNode.Join(
-                JoinType.ANTI,
+        return new PlanNode.Join(
+                joinType,
                 new PlanNode.Scan(table, columns),
-                GivenRows.createLeaf(() -> streamIdentities(erased), List.of(DataType.BIGINT), rowCount),
+                GivenRows.createLeaf(
+                        () -> streamIdentities(sets),
+                        List.of(DataType.BIGINT),
+                        sets.stream().mapToLong(RowIdentities::getRowCount).sum()),
                 Expressions.compare(
                         "=",
                         new Expression.ColumnReference(columns.indexOf(identityColumn), DataType.BIGINT),
                         new Expression.ColumnReference(columns.size(), DataType.BIGINT)));
-        return new PlanNode.Project(joined, Plans.getColumns(scan));
     }
 
     private static BatchStream streamIdentities(List<RowIdentities> sets) {

@@ -57,7 +57,7 @@ final class TimeSelector {
                 ? selector.times.merge(new IntegerRange(Long.MIN_VALUE, Long.MIN_VALUE))
                 : selector.times;
         return !Plans.containsNode(source, PlanNode.Filter.class::isInstance)
-                        || selector.countRows(times) == selector.rowCount
+                        || selector.countRowsWithin(times) == selector.rowCount
                 ? TimeSelection.create(snapshot.get(), times, selector.endOffsets, selector.rowCount)
                 : null;
     }
@@ -102,20 +102,29 @@ final class TimeSelector {
         }
     }
 
-    private long countRows(IntegerRange range) {
-        PlanNode rows =
-                new PlanNode.Scan(table, table.timeColumn() instanceof Integer column ? List.of(column) : List.of());
-        if (table.timeColumn() != null) {
-            Expression time = Plans.getColumns(rows).getFirst();
-            LongFunction<Expression> toConstant = value -> new Expression.Constant(new Value(time.type(), value));
-            Expression isNotLater = Expressions.compare("<=", time, toConstant.apply(range.max()));
-            rows = new PlanNode.Filter(
-                    rows,
-                    range.min() == Long.MIN_VALUE
-                            ? Expressions.or(List.of(new Expression.IsNull(time), isNotLater))
-                            : Expressions.and(List.of(
-                                    Expressions.compare(">=", time, toConstant.apply(range.min())), isNotLater)));
-        }
+    private long countRowsWithin(IntegerRange range) {
+        PlanNode rows = new PlanNode.Scan(table, listTimeColumn(table));
+        return countRows(table.timeColumn() == null ? rows : filterTimes(rows, range), cut);
+    }
+
+    static List<Integer> listTimeColumn(TableDefinition table) {
+        return table.timeColumn() instanceof Integer column ? List.of(column) : List.of();
+    }
+
+    /** Returns the rows whose first column is within {@code range}, in which {@code Long.MIN_VALUE} stands for NULL. */
+    static PlanNode filterTimes(PlanNode rows, IntegerRange range) {
+        Expression time = Plans.getColumns(rows).getFirst();
+        LongFunction<Expression> toConstant = value -> new Expression.Constant(new Value(time.type(), value));
+        Expression isNotLater = Expressions.compare("<=", time, toConstant.apply(range.max()));
+        return new PlanNode.Filter(
+                rows,
+                range.min() == Long.MIN_VALUE
+                        ? Expressions.or(List.of(new Expression.IsNull(time), isNotLater))
+                        : Expressions.and(
+                                List.of(Expressions.compare(">=", time, toConstant.apply(range.min())), isNotLater)));
+    }
+
+    static long countRows(PlanNode rows, CutEvaluator cut) {
         AtomicLong count = new AtomicLong();
         cut.runPlan(
                 new PlanNode.Aggregate(rows, List.of(), List.of(createCount(List.of()))),

@@ -121,6 +121,17 @@ class ErasureTest extends TwoSessionFixture {
     }
 
     @Test
+    void queryFailsOnceItsTransactionsRowWasChanged() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, '2024-01-01', 1), (2, '2024-01-01', 1)");
+        first.execute("BEGIN; UPDATE t SET customer = 2 WHERE id = 1");
+        second.execute("UPDATE t SET customer = 3 WHERE id = 2");
+        assertThat(formatRows(first, "(SELECT id, customer FROM t) t")).isEqualTo("1:2 2:3");
+        second.execute("UPDATE t SET customer = 4 WHERE id = 1");
+
+        first.assertFails("40001", "SELECT * FROM t");
+    }
+
+    @Test
     void concurrentUpdatesLoseNoChange() throws SQLException {
         first.execute("INSERT INTO u VALUES (1, 0)");
 
