@@ -71,3 +71,4 @@ The gateway still folds and bounds each query. That is 16% of its query code, ab
 Key lookups have a tail of their own: 7% of them took 20 ms or more, mostly without a pause, which is the object store's latency. The deletion vectors of a new snapshot are the likely cause.
 
 The mean is about ten times the floor. The slowest queries now are mostly those that get no hedge and meet a pause: large states, long scans, key lookups and first executions. ZGC would remove the pauses, at [a risk for the cold start](worker-latency.md).
+Group sizes (`cache.replica-count`, `cache.worker-count`) have still not been compared.
