@@ -30,7 +30,10 @@ final class ReadinessProbe {
 
     private synchronized CompletableFuture<Boolean> getAttempt() {
         if (attempt.isDone()) {
-            attempt = CompletableFuture.supplyAsync(this::probeCluster, Thread::startVirtualThread);
+            // A virtual thread would wait behind all queries, and a busy gateway would count as not ready.
+            attempt = CompletableFuture.supplyAsync(
+                    this::probeCluster,
+                    Thread.ofPlatform().name("readiness-probe").daemon()::start);
         }
         return attempt;
     }

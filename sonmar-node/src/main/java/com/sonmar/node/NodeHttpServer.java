@@ -73,14 +73,14 @@ public final class NodeHttpServer implements AutoCloseable {
                         new UptimeMetrics(),
                         new GcPauses())
                 .forEach(binder -> binder.bindTo(meterRegistry));
-        server.setExecutor(Thread::startVirtualThread);
+        server.setExecutor(role == Role.GATEWAY ? new BacklogBypassExecutor() : Thread::startVirtualThread);
         server.createContext("/", exchange -> routeRequest(exchange, role))
                 .getFilters()
                 .add(new OriginGuard(!(server instanceof HttpsServer)));
         server.start();
     }
 
-    /** Serves all other paths with {@code handler}, on virtual threads, until the node stops. */
+    /** Serves all other paths with {@code handler}, which may block, until the node stops. */
     public void setRoleHandler(HttpHandler handler) {
         roleHandler.set(handler);
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +28,9 @@ public final class PgwireServer implements AutoCloseable {
     private static final int RESERVED_SESSION_COUNT = 16;
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+    private static final int MAX_LOGIN_COUNT =
+            32 * Math.max(4, Runtime.getRuntime().availableProcessors());
+    private static final Duration LOGIN_HOLD_TIME = Duration.ofMillis(500);
     private static final long CLIENT_CHECK_INTERVAL_MILLIS = 1000;
 
     private final ServerSocket listener;
@@ -42,6 +46,7 @@ public final class PgwireServer implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("pgwire-timer").daemon().factory());
 
+    private final LoginLimiter logins = new LoginLimiter(MAX_LOGIN_COUNT, LOGIN_HOLD_TIME, timer);
     private volatile Consumer<CancelKey> foreignCancelHandler = _ -> {};
 
     /**
@@ -142,7 +147,11 @@ public final class PgwireServer implements AutoCloseable {
             try {
                 Socket socket = listener.accept();
                 sockets.add(socket);
-                Thread.ofVirtual().name("pgwire-" + socket.getPort()).start(() -> serveConnection(socket));
+                Runnable endLogin = logins.startLogin();
+                Thread.ofVirtual().name("pgwire-" + socket.getPort()).start(() -> serveConnection(socket, endLogin));
+            } catch (RejectedExecutionException _) {
+                // The server was closed meanwhile.
+                sockets.forEach(PgwireServer::closeSocket);
             } catch (IOException e) {
                 if (!listener.isClosed()) {
                     LOGGER.warn("Cannot accept a connection on port {}", getPort(), e);
@@ -152,7 +161,7 @@ public final class PgwireServer implements AutoCloseable {
         }
     }
 
-    private void serveConnection(Socket socket) {
+    private void serveConnection(Socket socket, Runnable endLogin) {
         CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
         ConnectionCanceler cancellation = new ConnectionCanceler(timer);
         cancellations.put(key, cancellation);
@@ -162,6 +171,7 @@ public final class PgwireServer implements AutoCloseable {
             Connection connection = new Connection(socket, key, cancellation, limits.maxMessageBytes());
 
             StartupMessage startup = connection.readStartup(security, this::handleCancelRequest);
+            endLogin.run();
             if (startup == null || listener.isClosed()) {
                 return;
             }
@@ -181,6 +191,7 @@ public final class PgwireServer implements AutoCloseable {
         } catch (IOException | ConnectionLostException e) {
             LOGGER.debug("The connection from {} ended", socket.getRemoteSocketAddress(), e);
         } finally {
+            endLogin.run();
             cancellations.remove(key);
             sockets.remove(socket);
         }

@@ -10,6 +10,8 @@ import com.sonmar.benchmark.model.Answer;
 import com.sonmar.benchmark.model.ObservedCut;
 import com.sonmar.benchmark.query.Query;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads requests over the gateways that pass a health check. A request that fails on a gateway that then does not pass
- * it, or is still running there, is sent again to another one, and its latency includes both attempts.
+ * it, or is still running there, is sent again to another one, and its latency includes both attempts. A gateway that still
+ * answers requests is only busy: a late check does not count against it, and its requests are not canceled.
  */
 public final class LoadBalancer implements Target, AutoCloseable {
     private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Shorter than the timeout, so that one check finds a paused gateway. */
+    private static final Duration RECENT_REPLY_AGE = Duration.ofMillis(750);
 
     private final List<Backend> backends;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -77,7 +83,7 @@ public final class LoadBalancer implements Target, AutoCloseable {
 
     private void monitorHealth(Backend backend) {
         while (!threads.isShutdown()) {
-            if (shouldLeave(backend)) {
+            if (shouldLeave(backend) && !backend.hasRecentReply()) {
                 backend.pendingRequests.forEach(request -> request.cancel(true));
             }
             Futures.sleep(HEALTH_CHECK_INTERVAL);
@@ -86,8 +92,7 @@ public final class LoadBalancer implements Target, AutoCloseable {
 
     /** Checks the health of {@code backend}, and returns whether it has failed while another one is healthy. */
     private boolean shouldLeave(Backend backend) {
-        backend.isHealthy = backend.target.checkHealth(HEALTH_CHECK_TIMEOUT);
-        return !backend.isHealthy && backends.stream().anyMatch(other -> other.isHealthy);
+        return !backend.checkHealth(System.nanoTime()) && backends.stream().anyMatch(other -> other.isHealthy);
     }
 
     private <T> T routeRequest(Function<SonmarTarget, T> request) {
@@ -96,8 +101,14 @@ public final class LoadBalancer implements Target, AutoCloseable {
             Future<T> attempt = threads.submit(() -> request.apply(backend.target));
             backend.pendingRequests.add(attempt);
             try {
-                return Futures.getResult(attempt);
+                T result = Futures.getResult(attempt);
+                backend.lastReplyNanos = System.nanoTime();
+                return result;
             } catch (RuntimeException e) {
+                if (e instanceof SonmarException error && error.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+                    backend.lastReplyNanos = System.nanoTime();
+                    throw e;
+                }
                 if (attemptCount == backends.size()
                         || Thread.currentThread().isInterrupted()
                         || !(attempt.isCancelled() || shouldLeave(backend))) {
@@ -122,9 +133,28 @@ public final class LoadBalancer implements Target, AutoCloseable {
         final SonmarTarget target;
         final Set<Future<?>> pendingRequests = ConcurrentHashMap.newKeySet();
         volatile boolean isHealthy = true;
+        volatile long lastReplyNanos = System.nanoTime() - RECENT_REPLY_AGE.toNanos();
+        private long lastCheckStartNanos = System.nanoTime();
 
         Backend(SonmarTarget target) {
             this.target = target;
+        }
+
+        /** Returns the result of a check that began after {@code minStartNanos}. Concurrent callers share one. */
+        synchronized boolean checkHealth(long minStartNanos) {
+            if (lastCheckStartNanos - minStartNanos <= 0) {
+                lastCheckStartNanos = System.nanoTime();
+                isHealthy = switch (target.checkHealth(HEALTH_CHECK_TIMEOUT)) {
+                    case READY -> true;
+                    case TIMED_OUT -> hasRecentReply();
+                    case FAILED -> false;
+                };
+            }
+            return isHealthy;
+        }
+
+        boolean hasRecentReply() {
+            return System.nanoTime() - lastReplyNanos < RECENT_REPLY_AGE.toNanos();
         }
     }
 

@@ -20,6 +20,7 @@ import java.net.HttpURLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -52,6 +53,12 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
     private final AtomicInteger connectionLimit = new AtomicInteger(MAX_CONNECTION_COUNT);
     private final AtomicInteger gatewayCounter = new AtomicInteger();
+
+    enum HealthResult {
+        READY,
+        TIMED_OUT,
+        FAILED
+    }
 
     /** The ways to send rows. Only the HTTP formats have a request ID. */
     public enum WriteFormat {
@@ -245,13 +252,13 @@ public final class SonmarTarget implements Target, AutoCloseable {
                 .toArray();
     }
 
-    /** Returns whether the next gateway reports within {@code timeout} that it is ready. */
-    boolean checkHealth(Duration timeout) {
+    /** Asks the next gateway whether it is ready. */
+    HealthResult checkHealth(Duration timeout) {
         try {
             sendRequest(createGatewayRequest("/health").timeout(timeout));
-            return true;
-        } catch (SonmarException _) {
-            return false;
+            return HealthResult.READY;
+        } catch (SonmarException e) {
+            return e.getCause() instanceof HttpTimeoutException ? HealthResult.TIMED_OUT : HealthResult.FAILED;
         }
     }
 

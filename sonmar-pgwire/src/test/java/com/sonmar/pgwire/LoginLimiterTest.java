@@ -1,0 +1,41 @@
+package com.sonmar.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LoginLimiterTest {
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    @AfterEach
+    void stopTimer() {
+        timer.shutdownNow();
+    }
+
+    @Test
+    void aLoginBeyondTheLimitWaitsForTheEndOfAnother() throws InterruptedException {
+        LoginLimiter limiter = new LoginLimiter(1, Duration.ofDays(1), timer);
+        Runnable endFirst = limiter.startLogin();
+        endFirst.run();
+        endFirst.run();
+        Runnable endSecond = limiter.startLogin();
+        Thread third = Thread.ofPlatform().daemon().start(limiter::startLogin);
+        assertThat(third.join(Duration.ofMillis(100))).isFalse();
+        endSecond.run();
+        third.join();
+    }
+
+    @Test
+    void aSilentClientLosesItsPermit() throws InterruptedException {
+        LoginLimiter limiter = new LoginLimiter(1, Duration.ofMillis(1), timer);
+        var _ = limiter.startLogin();
+        assertThat(Thread.ofPlatform().daemon().start(limiter::startLogin).join(Duration.ofMinutes(1)))
+                .isTrue();
+    }
+}
