@@ -54,6 +54,18 @@ Unit tests count the rows or the checkpoints of the first three. The noise of th
 The restore of the saved views took 14 s, of which about 1 s was its own CPU time. Requests stopped waiting after 10 s, so they could open the stores at a newer snapshot than the saved states need.
 They now wait for 25 s. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
 
+## One worker fails
+
+With all of these changes, at 60,000 changes/s and 600 queries/s, no panel failed in these phases of one run. Each figure is the worst p99 of a 5 s period, in ms; it was about 30 between the faults.
+
+| Fault | During it | Afterwards |
+| --- | --- | --- |
+| A worker runs a twentieth of the time | 410 | 64 |
+| `ADD COLUMN`, and then its drop | 296 | 58 |
+| A worker is killed, and returns with an empty disk | 107 | 209 in its first 25 s |
+
+The machine then stalled, so the run did not show that worker taking its views back, nor the restart of all workers with the longer timeout.
+
 ## What did not pay
 
 | Trial | Result |
@@ -66,3 +78,5 @@ They now wait for 25 s. The two workers also sent each other the views that both
 - Both serving groups load the same window. Copying segments from the other group would cost a few percent of writing them, and would serve a worker's return too.
 - Top products and distinct counts still make one pass for the company, one for all regions together, and about half of one for each channel.
 - Slow wide panels hold all of a client's connections, so the panels of single stores fail with them.
+- Workers of `sonmar configure` were about 5.5 GiB above their heap and off-heap budgets at 3M changes/s. They lack the `malloc` tunables of `cluster start`, so fragmentation across glibc's arenas is the first suspect.
+  A program with 48 threads and similar segment lifetimes had 1,954 MiB resident for 1,196 MiB live. Neither fewer arenas nor `TrimNativeHeapInterval` has been measured.
