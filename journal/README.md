@@ -54,6 +54,7 @@ Each file here records one design decision: the problem, the options with their 
 - [views](views.md): Incremental views, and why they replaced the aggregate cache.
 - [retractable-aggregates](retractable-aggregates.md): Aggregate states from which expired and replaced rows can be subtracted exactly.
 - [time-bounds](time-bounds.md): How any spelling of a time condition gives the range of rows to read.
+- [derived-aggregations](derived-aggregations.md): How joins of large tables, windows and nested aggregates follow the changes of views.
 - [varied-panels](varied-panels.md): Incremental joins, distinct counts, percentiles and latest rows.
 - [summary-reads](summary-reads.md): How a query or a new view combines stored cells, raw edges and the log.
 - [summary-storage](summary-storage.md): How tiering commits, backfills and compacts summaries, and what a materialized view declares.

@@ -69,7 +69,7 @@ final class ApplyExecutor {
         List<DataType> types = node.subquery().getOutputTypes();
         PlanNode inlined = null;
         try {
-            Batch rows = plans.collectRows(plans.preparePlan(limitRows(node.subquery(), 2)));
+            Batch rows = plans.collectRows(plans.prepareQuery(limitRows(node.subquery(), 2)));
             if (rows.rowCount() == 1) {
                 inlined = plans.preparePlan(new PlanNode.Filter(
                         new PlanNode.Join(
@@ -92,7 +92,7 @@ final class ApplyExecutor {
         AtomicReference<@Nullable SonmarException> failure = new AtomicReference<>();
         List<Supplier<PipelineRelation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
             try {
-                return plans.bufferRows(plans.preparePlan(
+                return plans.bufferRows(plans.prepareQuery(
                         isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
             } catch (SonmarException error) {
                 if (!isDataError(error)) {

@@ -92,7 +92,7 @@ public final class PlanExecutor {
 
     /** Runs {@code plan}, which has no parameters, to completion. Interrupting the thread cancels it. */
     public BatchStream execute(PlanNode plan) {
-        return runner.streamRows(executeNode(subplans.preparePlan(plan)));
+        return runner.streamRows(executeNode(subplans.prepareQuery(plan)));
     }
 
     private PipelineRelation executeNode(PlanNode plan) {
@@ -414,7 +414,7 @@ public final class PlanExecutor {
 
         @Override
         public PlanNode preparePlan(PlanNode plan) {
-            return ValueOrder.breakTies(PredicatePushdown.pushPredicates(foldConstants(plan)));
+            return PredicatePushdown.pushPredicates(foldConstants(plan));
         }
 
         @Override

@@ -16,6 +16,14 @@ interface SubplanRunner {
     /** Folds the constants of {@code plan} and pushes its predicates down. */
     PlanNode preparePlan(PlanNode plan);
 
+    /**
+     * Like {@link #preparePlan}, and applies the {@link ValueOrder}. A correlated subquery gets that with its enclosing query, so
+     * that its rows do not depend on whether it is decorrelated.
+     */
+    default PlanNode prepareQuery(PlanNode plan) {
+        return ValueOrder.breakTies(preparePlan(plan));
+    }
+
     /** Returns all rows of {@code plan} in their order, and counts them against the memory limit. */
     Batch collectRows(PlanNode plan);
 

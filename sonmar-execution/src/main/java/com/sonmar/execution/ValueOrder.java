@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class ValueOrder {
     private ValueOrder() {}
 
-    /** Rewrites the windows under a rank limit, the partitioned ones under an aggregation, and the aggregations that list events. */
+    /** Rewrites the windows under a rank limit, the partitioned or ordered ones under an aggregation, the aggregations that list events,
+     * and the limits of correlated subqueries, which may become rank limits. */
     static PlanNode breakTies(PlanNode plan) {
-        return Plans.containsNode(plan, node -> node instanceof PlanNode.Window || listsEvents(node))
+        return Plans.containsNode(
+                        plan, node -> node instanceof PlanNode.Window || listsEvents(node) || isCorrelated(node))
                 ? rewriteNode(plan, false)
                 : plan;
     }
@@ -52,6 +54,7 @@ final class ValueOrder {
     /** Returns whether {@code sort} orders table rows or their groups by all of their columns. */
     static boolean isTotal(PlanNode.Sort sort) {
         return isRowsOrGroups(sort.input())
+                && hasDiscriminators(sort.input())
                 && sort.keys().stream().mapToInt(SortKey::column).distinct().count()
                         == sort.getOutputTypes().size();
     }
@@ -68,10 +71,14 @@ final class ValueOrder {
     private static PlanNode rewriteNode(PlanNode plan, boolean isAggregated) {
         PlanNode rewritten = Plans.rewriteInputs(
                 plan, input -> rewriteNode(input, isAggregated || plan instanceof PlanNode.Aggregate));
+        if (isCorrelated(rewritten)) {
+            PlanNode subquery = ((PlanNode.Apply) rewritten).subquery();
+            return Plans.replaceNode(rewritten, subquery, rewriteLimits(subquery));
+        }
         if (listsEvents(rewritten)
                 || (rewritten instanceof PlanNode.Window window
                         && isAggregated
-                        && !window.partitionColumns().isEmpty())) {
+                        && !window.getSortKeys().isEmpty())) {
             return Plans.rewriteInputs(rewritten, input -> sortRows(input, ValueOrder::isTableRows, true));
         }
         return rewritten instanceof PlanNode.Filter filter
@@ -85,6 +92,25 @@ final class ValueOrder {
                                         !limit.window().order().isEmpty())),
                         filter.predicate())
                 : rewritten;
+    }
+
+    private static PlanNode rewriteLimits(PlanNode plan) {
+        return Plans.rewriteInputs(
+                plan,
+                input -> plan instanceof PlanNode.Limit
+                        ? sortRows(rewriteLimits(input), ValueOrder::isRowsOrGroups, false)
+                        : rewriteLimits(input));
+    }
+
+    private static boolean isCorrelated(PlanNode plan) {
+        return plan instanceof PlanNode.Apply apply && !apply.bindings().isEmpty();
+    }
+
+    /** Returns whether rows of {@code plan} that are equal in all columns are identical. */
+    private static boolean hasDiscriminators(PlanNode plan) {
+        List<Expression> columns =
+                plan instanceof PlanNode.Project project ? project.expressions() : Plans.getColumns(plan);
+        return Discriminators.appendTo(columns).equals(columns);
     }
 
     /** Returns whether {@code plan} has an aggregate such as {@code string_agg} over a table with a time column. */
@@ -109,9 +135,7 @@ final class ValueOrder {
     private static PlanNode createSort(PlanNode rows, List<SortKey> firstKeys) {
         List<Expression> columns = Plans.getColumns(rows);
         // A plan may be prepared twice, and must then have the same views.
-        boolean hasDiscriminators = rows instanceof PlanNode.Project project
-                && Discriminators.appendTo(project.expressions()).equals(project.expressions());
-        List<Expression> extended = hasDiscriminators ? columns : Discriminators.appendTo(columns);
+        List<Expression> extended = hasDiscriminators(rows) ? columns : Discriminators.appendTo(columns);
         List<SortKey> keys = new ArrayList<>(firstKeys);
         RowSorter.createAscendingKeys(extended.size()).stream()
                 .filter(key -> firstKeys.stream().noneMatch(first -> first.column() == key.column()))

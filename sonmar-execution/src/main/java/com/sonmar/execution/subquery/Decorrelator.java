@@ -2,6 +2,7 @@ package com.sonmar.execution.subquery;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.Lists;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
@@ -10,6 +11,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.plan.WindowCall;
+import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -73,7 +75,11 @@ public final class Decorrelator {
                 Plans.rewriteNode(plan, this::decorrelate, this::mapExpression);
             case PlanNode.Project project ->
                 new PlanNode.Project(decorrelate(project.input()), prependDomain(project.expressions()));
-            case PlanNode.Sort sort -> new PlanNode.Sort(decorrelate(sort.input()), shiftKeys(sort.keys()));
+            case PlanNode.Sort sort ->
+                // The domain's columns are equal within each domain row, and keep a sort by all columns total.
+                new PlanNode.Sort(
+                        decorrelate(sort.input()),
+                        Lists.concatenate(shiftKeys(sort.keys()), RowSorter.createAscendingKeys(width)));
             case PlanNode.Aggregate aggregate -> decorrelateAggregate(aggregate);
             case PlanNode.Join join -> decorrelateJoin(join);
             case PlanNode.Limit limit -> decorrelateLimit(limit);
