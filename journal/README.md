@@ -29,6 +29,7 @@ Each file here records one design decision: the problem, the options with their 
 - [delayed-log-node](delayed-log-node.md): How leadership leaves a log node that answers late, and how long failovers take on real processes.
 - [acknowledgement-latency](acknowledgement-latency.md): What delays an acknowledgement: other files on the disk, garbage collection, large commits and a second cut round.
 - [ingest-cost](ingest-cost.md): Where the CPU time of an ingested row went.
+- [reconnect-storm](reconnect-storm.md): How a busy gateway stays in service: health checks, logins and the balancer.
 - [kafka-source](kafka-source.md): How a Kafka source and the producer store each record once.
 - [kafka-atomic-batches](kafka-atomic-batches.md): Why a Kafka task's progress is in the commit record, and how a half-written batch is upgraded.
 - [debezium-ordering](debezium-ordering.md): How a key's changes keep their order when it moves between partitions.

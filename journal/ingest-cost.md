@@ -116,7 +116,7 @@ These are single runs on 8 cores of a Xeon with a load average of 50 to 200, wit
 | The same | Gateway µs a row, literal rows | 30.1 | 28.8 |
 
 We expected a quarter from the second change, since those methods were about 20% of the literal rows' profile. Both paths are otherwise flat.
-pgjdbc sends `Sync` every 256 statements, so a batch of 1,000 rows is four commits to 16 shards. Each socket read also costs a cut round, since a statement must see DDL that preceded it.
+A commit to 16 shards has a fixed cost, and the profile suggests several for each batch, probably from the `Sync` messages that pgjdbc inserts. Each socket read also costs a cut round, since a statement must see DDL that preceded it.
 Only a third of the gateway's time is in executing the statements, so evaluating a batch as columns could not even halve it.
 
 | Groups of small writes in flight, with 64 clients | Requests/s | Log, µs a request | Workers |

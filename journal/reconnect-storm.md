@@ -1,0 +1,20 @@
+# A busy gateway that looks dead
+
+## Problem
+
+In a cold start at 3M changes a second over TLS, gateways with 4 cores missed one health check of 1 s, because it ran on a virtual thread behind all queries.
+The benchmark's balancer canceled every pending request and reconnected. The logins then saturated the gateways, which reached 20,000 open files, and no write was acknowledged for 40 s.
+
+## Options
+
+| Part | Option | Verdict |
+| --- | --- | --- |
+| Health check | Read every request's headers on a platform thread, and hand all but `/health` to a virtual thread | Built and dropped. The JDK's server forgets a broken connection only if the handler throws on the server's own task, so each aborted response would leak one. |
+| | Run a whole request on a platform thread while virtual threads queue | Chosen. Nothing changes on a gateway that keeps up, and writes overtake queries too. |
+| Logins | A permit for the whole login | Rejected: a few silent clients would keep all others out for a minute. |
+| | A permit for at most 500 ms, taken by the accepting thread | Chosen. 4 cores admit at least 256 logins a second, and the others wait in the kernel's backlog. |
+| Balancer | Leave after two consecutive failures | Rejected: a paused gateway would hold its queries for over 2 s. |
+| | A late check counts only if the gateway has answered nothing else for 750 ms | Chosen. Failed requests also share one check, where each had made its own. |
+
+Against two stub servers, the balancer moved no request from one whose health check hung, left a paused one after 1,035 ms, and lost no request to a killed one.
+**The run at 3M changes a second was not repeated.**
