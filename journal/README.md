@@ -66,6 +66,9 @@ Each file here records one design decision: the problem, the options with their 
 - [shared-refreshes](shared-refreshes.md): How many dashboards refresh one view.
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
+- [early-steps](early-steps.md): What a view's step costs, and how it leaves the refresh's critical path.
+- [segment-rollups](segment-rollups.md): Cells that all wide panels share, and why they have not paid so far.
+- [packed-states](packed-states.md): What a worker does before it evicts a view.
 - [change-reads](change-reads.md): How long a refresh waits for the log's changes.
 - [cold-start](cold-start.md): What a cold start spends: the compiler, the backlog and first executions.
 - [segment-files](segment-files.md): Why a worker's rows do not outlive its process.
