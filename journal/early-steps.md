@@ -3,7 +3,7 @@
 ## Problem
 
 At 1M events/s, a refresh of a panel without a store filter reads up to five seconds of new rows and as many at its trailing edge, while its client waits.
-One refresh in ten is such a step, so they decide the p99 once the machine is busy.
+A quarter of the refreshes have no such filter, so they decide the p99 once the machine is busy.
 
 ## Method
 
