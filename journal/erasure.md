@@ -54,3 +54,23 @@ only reported. Recording the exact sources would need the identities of the file
 
 The tiering task records two steps in the snapshot's erasure log. It purges the files once for all erasures of `tiering.purge-delay`. It records the removal only after it has checked the stored snapshots, the log's trim positions
 and the offloaded segments, and has swept the table: an attempt that lost a conflict leaves copies that nothing refers to.
+
+## Measurements
+
+One run through psycopg, with all 11 processes (2 workers, `--heap 16GiB`) on 8 cores of a host that other jobs overloaded. The large table had 40M archived rows in 20 days. It received up to 50,000 rows/s,
+while 4 clients refreshed 100 panels with a p99 of 11 ms.
+
+| Statement | Rows | Time | Panels in the next 4 s: p99, maximum |
+| --- | --- | --- | --- |
+| `DELETE` or `UPDATE` on an idle table of 1,000 rows | 1 | 0.25–0.39 s; the first 0.9 s | |
+| `DELETE` of a customer, 3 times | 40 | 0.5–0.8 s | 9–12 ms, 130 ms |
+| `UPDATE` of a customer | 40 | 0.45 s | 22 ms, 59 ms |
+| `DELETE` of a customer with recent rows | 613 | 1.1 s | 12 ms, 22 ms |
+| `DELETE` of a batch in every day | 400,000 | 3.9 s | 14 ms, 36 ms |
+| The same, above the limit of the copy | 2M | 3.6 s | 184 ms, 1,754 ms |
+| `CALL sonmar.compact`, which purged the table's 8 erasures | | 9.8 s | |
+
+All 32 sampled panel results equaled uncached scans at their cuts. A `DELETE` of 5 days took 133 s, which is not a usable figure: the host's load average was in the hundreds,
+and ZooKeeper and the log lost their leaders meanwhile. The statement still succeeded, with a count of 9.4M rows.
+
+Not measured: that statement on an idle host, and the main job at 1M events/s beside erasures. Only Iceberg's Java reader has been run on an erased table.

@@ -24,3 +24,7 @@ A replay compares the deleted version as well as the row. Otherwise "no row, the
 
 It changes nothing. Inserting the named columns would revive a deleted key as a fragment, and could violate `NOT NULL` after a Kafka record has passed validation. Neither choice makes
 partial changes independent of their order; that needs a version for each column.
+
+## Open
+
+The cost of these writes beside a plain upsert has not been measured. No test restores a backup of a table with a `version_column`.
