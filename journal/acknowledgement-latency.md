@@ -6,7 +6,7 @@ At 1M events a second beside dashboards, an acknowledgement's median was 15 to 1
 The target for the p99 is 50 ms.
 
 Unless marked as idle, all figures are from a virtual AMD EPYC with 32 cores and a load average of 20 to 180. There, threads waited for a core longer than they ran,
-so whole-cluster latencies said nothing. Each suspect was measured by itself instead. **The p99 under the full load was not measured after these changes.**
+so whole-cluster latencies said nothing. Each suspect was measured by itself instead. [Later runs](#a-regression-from-unsynced-segment-files) have the p99 under the full load.
 
 ## Roofline
 
@@ -72,7 +72,11 @@ With both, commit fa16d355 had a p99 of 154, 154, 210 and 149 ms in four runs on
 | The object store's deletions, through `discard` | Wrong on this disk. Beside back-to-back deletions of 16 MiB files, the probe's slowest sync took 6 ms, as it did when idle. |
 | Its writes | Beside 800 MB/s in steps of 4 MiB, the median rose from 0.3 to 2.2 ms, and the slowest took 8 ms. Rounds are now [spread](tiering-cost.md#spreading-a-round) anyway. |
 | The generator extends each stall | By arithmetic, the rows that fall due in 70 ms took it another 20 ms. It now generates rows ahead; this too is no gain of the product. |
-| A pause that all requests share | Open. Key lookups had a p99 of 67 to 82 ms in the same runs. The report's line of longest stalls was added to find it. |
+| A pause that all requests share | Key lookups had a p99 of 67 to 82 ms in the same runs. They still had 63 ms in the run below, so their cause is another. |
+
+With spread rounds and backups, and the smaller zero-filling writes, the p99 was **39 ms** in one run of seed 8312, and 57 ms in one with ZGC workers. Those runs precede the generator's second
+change, and include many changes to queries, so no single cause is established. The `varied` workload had 143 ms at a fifth of the rate, with gateway pauses of 130 to 146 ms.
+Segment files were removed later.
 
 ## Garbage collection in log nodes
 
