@@ -52,6 +52,18 @@ The other ten cycles show nothing but the host: p99s of 110 to 360 ms over all c
 
 The collectors of tiering and the object store now have their role's priority. That was not measured, since other work on the host competes in the same way.
 
+## At full load
+
+Single runs at 1M changes/s and 2,400 queries/s with four analysts, on 32 idle AMD EPYC cores, for 35 s. The later version also has changes to views, tiering and the log, and the seeds differ, so the gain cannot be divided among them.
+
+| Version | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Before (fa16d355), two runs | 17.2 and 16.1 | 130 and 92 | |
+| After | 12.2 | 76.5 | 134 |
+| The same, with ZGC and `-Xms16g` on the workers | 15.1 | 111 | 232 |
+
+**The target of 50 ms is missed.** We had expected ZGC to win, since it has no pauses. Its workers took 0.6 more cores and 10 GB more memory; why its p99 is higher is not known.
+
 ## What gained nothing
 
 We believed that a woken thread waits for the time slice of a scan thread. A C program woke a thread at nice 10 on the core of a busy one at nice 19, 600 times in each of three runs, on Linux 7.3:
@@ -70,5 +82,6 @@ The gateway still folds and bounds each query. That is 16% of its query code, ab
 
 Key lookups have a tail of their own: 7% of them took 20 ms or more, mostly without a pause, which is the object store's latency. The deletion vectors of a new snapshot are the likely cause.
 
-The mean is about ten times the floor. The slowest queries now are mostly those that get no hedge and meet a pause: large states, long scans, key lookups and first executions. ZGC would remove the pauses, at [a risk for the cold start](worker-latency.md).
+The mean is about ten times the floor. The slowest queries now are mostly those that get no hedge and meet a pause: large states, long scans, key lookups and first executions.
+The stages were not timed at full load, where the median is three times that of these runs.
 Group sizes (`cache.replica-count`, `cache.worker-count`) have still not been compared.
