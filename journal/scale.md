@@ -351,3 +351,24 @@ One machine cannot answer these: 32 cores are full at 1M changes a second, and t
 1. Do 96 cores serve the dashboards and 40 analysts at 3M changes a second, now that every write passes the commit shard? If not, which role limits them?
 2. With a full window, how many panels fail when a worker or a gateway is killed, or a log node is paused, and when each returns?
 3. How does ingest grow with the log nodes, and what flattened it at 4.5M changes a second?
+
+### The first run (c296df2f)
+
+It had six log hosts of 2 cores, four gateways of 4 (three with a metadata node), six workers of 8, two tiering nodes of 4 and two scanners of 6, and 94M rows of history. Some hosts lost up to 47% of their CPU time to other guests.
+It was stopped after 12 minutes, so **no answer was checked.** The figures are from one of eight generators.
+
+| Period | Result |
+| --- | --- |
+| 0 to 55 s | No write was acknowledged. The gateways were saturated, and reached their limit of 20,000 open files. |
+| 55 to 250 s | Writes fell 150 s behind. |
+| 250 to 500 s | About 3M changes a second and no failed panel, but medians of 0.2 to 1.4 s. Workers were 45 to 77% busy, and log hosts up to 90% with the stolen time. |
+| From 580 s | Workers were at 30.3 GiB resident on hosts of 31.4 GiB, and nearly every panel failed. |
+
+**One missed health check caused the first period.** The generator then closed all its connections to that gateway and logged in again over TLS, and the logins made the next check fail. 9eaaac5b changes both sides.
+
+**A worker's resident memory grew steadily,** to 5.5 GiB more than its heap and its off-heap budget together. A third of the window is 11.7 GB, just above that budget. The first suspect is glibc's arenas, which only `cluster start` limits.
+
+### Questions for the second run
+
+4. Do 136 cores, with groups of four, hold the load? Question 2 applies to them.
+5. Is the memory beyond the budgets in glibc's arenas? One group gets the `malloc` tunables of `cluster start`, and native memory tracking shows the rest.
