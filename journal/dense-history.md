@@ -66,3 +66,9 @@ whereas cells are scanned by threads of the lowest priority, in part from the ob
 They were to be deleted. But a summary is built from the same rows as a cube, later and on fewer threads, so it cannot serve dashboards that the cluster has never seen.
 It also needs few cells, which excludes sparse history, thresholds on amounts, products and customers; and it has no sketches. Without cubes each such panel would scan its history for every store.
 A view whose history is covered stops computing its cube ahead, and the idle cube is then evicted.
+
+## Not measured
+
+- Two sizes a factor of ten apart, and any run on an idle machine.
+- The share of the varied workload's panels that summaries serve. The one run was void, because the host ran out of memory.
+- A restart with the final code. Before the ranges became one constant, 24 new panels a second had a p99 of 4.6 s in the first 5 s, and under 100 ms from 10 s on; 90 a second had not recovered after 25 s.
