@@ -32,9 +32,17 @@ encoding, and a count of the others.
 
 ## Measurements
 
-[The retail workload](../docs/performance.md#the-retail-workload) has the figures before and after. The worker's CPU time for a query fell from 84 to 22 ms, and the gateway's stayed
-at 7.5 ms. Three classes miss 150 ms. Some of their panels over one store took 250 to 500 ms at every refresh, probably because the mirrors had filled their share and those panels scanned.
-That led to admission by size, which has not been measured under load. Neither have ranks of groups, `NOT IN` or the extrema of ages.
+[The retail workload](../docs/performance.md#the-retail-workload) has the method, and each class in the first and the last row. Each row is one run, and includes the other changes
+of its time, so the rows do not isolate this design.
+
+| Version | p50, ms | p99, ms | Failed of 1,832 | Worker CPU for a query, ms | Gateway CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 92 | 29,721 | 14 | 84 | 7.6 |
+| Mirrors, none admitted while the cache is full | 17 | 304 | 0 | 22 | 7.4 |
+| Admission by size | 11 | 222 | 0 | 9.7 | 6.2 |
+
+Two classes miss 150 ms. The slowest panels are `lag` and the join of events to orders, by customer, over a district. Customers follow a Zipf law, so the
+partitions that change probably hold a large part of the rows; that was not profiled. Ranks of groups, `NOT IN` and the extrema of ages are not in the workload.
 
 ## What went wrong
 
