@@ -1,5 +1,6 @@
 package com.sonmar.common.schema;
 
+import java.util.regex.Pattern;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.DefaultGrant;
 import com.sonmar.common.security.Privilege;
@@ -92,8 +93,20 @@ public sealed interface CatalogObject {
 
         public static final String TEMPORARY_PREFIX = "pg_temp_";
 
+        private static final Pattern TEMPORARY_NAME = Pattern.compile(TEMPORARY_PREFIX + "\\p{XDigit}+_\\d+");
+
         public boolean isTemporary() {
             return name.startsWith(TEMPORARY_PREFIX);
+        }
+
+        /** Returns {@code text} with the alias for each temporary schema's name, so that it is equal in all sessions. */
+        public static String replaceTemporaryNames(String text) {
+            return text.contains(TEMPORARY_PREFIX) ? TEMPORARY_NAME.matcher(text).replaceAll(TEMPORARY_ALIAS) : text;
+        }
+
+        /** Returns whether {@code storedName} is in the temporary schema of any session. */
+        public static boolean isTemporaryRelation(String storedName) {
+            return storedName.startsWith(TEMPORARY_PREFIX) && storedName.contains(".");
         }
     }
 

@@ -96,7 +96,7 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
         String storedName = new RelationName(schemaName, name.name()).toStoredName();
         if (!schemaName.equals(temporaryName)
                 && (!catalog.getSchemaOf(storedName).equals(catalog.getSchema(schemaName))
-                        || (storedName.startsWith(Schema.TEMPORARY_PREFIX) && storedName.contains(".")))) {
+                        || Schema.isTemporaryRelation(storedName))) {
             throw SqlState.INVALID_NAME.toException(
                     "the name \"%s\" in schema public cannot start with a schema's name and a period", storedName);
         }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -29,7 +30,7 @@ final class StatementDigests {
         return digest.hash();
     }
 
-    /** Covers no offset in the message, no password, and no ID, which differs between attempts. */
+    /** Covers no offset in the message, no password, and no ID or name of a temporary schema, which differ between attempts. */
     static HashCode digestSchemaChange(SchemaChange change) {
         String description = switch (change) {
             case SchemaChange.RunCommand run ->
@@ -38,7 +39,7 @@ final class StatementDigests {
                 create.table().name() + create.table().columns();
             case SchemaChange.ChangeAccounts accounts -> accounts.statement().getTag();
         };
-        return Hashing.sha256().hashUnencodedChars(description);
+        return Hashing.sha256().hashUnencodedChars(Schema.replaceTemporaryNames(description));
     }
 
     private static void putText(Hasher digest, @Nullable String text) {

@@ -48,6 +48,7 @@ final class Transaction {
 
     private @Nullable WriteTransaction writes;
     private @Nullable Cut lastWriteCut;
+    private @Nullable String requiredTemporaryName;
     private long savepointCount;
 
     private TransactionStatus status = TransactionStatus.IDLE;
@@ -247,6 +248,11 @@ final class Transaction {
         return tagFormatter.apply(rowCount);
     }
 
+    /** Makes the commit fail if it is a duplicate, which would omit a write to the temporary table {@code tableName}. */
+    void requireTemporaryWrite(String tableName) {
+        requiredTemporaryName = tableName;
+    }
+
     /** Checks and buffers DDL. {@code tag} is null if a write of the same statement follows. */
     void addSchemaChange(
             @Nullable String tag, SchemaChange change, PendingSchemaChanges.Author author, Consumer<String> notices) {
@@ -340,6 +346,11 @@ final class Transaction {
         CommitOutcome outcome = commitWrites(buffer);
         if (outcome.duplicateKey() instanceof String key) {
             retryHistory.recordDuplicate(key, tables);
+            if (requiredTemporaryName != null) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "the first attempt with idempotency key \"%s\" was applied, and this one has written nothing, also not to the temporary table \"%s\"",
+                        key, requiredTemporaryName);
+            }
         } else if (!hasKey) {
             retryHistory.recordCommitWithoutKey(tables);
         }
@@ -420,6 +431,7 @@ final class Transaction {
 
     private void releaseResources() {
         hasRunQuery = false;
+        requiredTemporaryName = null;
         cursors.closeUncommitted();
         savepoints.clear();
         variables.discardChanges();

@@ -2,6 +2,9 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.schema.RelationName;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.coordinator.PinnedCut;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns INSERT, UPDATE, DELETE, COPY FROM and CREATE TABLE AS into buffered writes of the session's transaction. */
 record WriteStatements(GatewaySession session) {
-    /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
+    /** Buffers the write, uses up the session's idempotency key unless its table is temporary, and returns the provisional command tag. */
     String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
         List<Value> clientValues = values.subList(0, bound.parameters().types().size());
@@ -92,15 +95,31 @@ record WriteStatements(GatewaySession session) {
             List<Value> clientValues) {
         Transaction transaction = session.getTransaction();
         String timeZone = session.getTimeZone();
+        // A key belongs to its table, and a retry on another connection has other temporary tables.
+        boolean isTemporary = session.getSearchPath().isTemporaryRelation(command.table().name());
+        if (isTemporary) {
+            recordTemporaryWrite(command.table());
+        }
         WriteOptions options = new WriteOptions(
                 timeZone,
-                takeIdempotencyKey(),
+                isTemporary ? null : takeIdempotencyKey(),
                 session.getUser().name(),
                 Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
                 transaction.getRetryHistory().findDelete(command.table().id()),
                 () -> statement.syntax() + " " + clientValues,
                 session.getCuts().findCutForWrite());
         return transaction.addWrite(tagFormatter, command, options);
+    }
+
+    /** After a duplicate commit, a name that existed before the transaction would denote a relation without this write's rows. */
+    private void recordTemporaryWrite(TableDefinition table) {
+        PinnedCut cut = session.getCuts().getSharedCut();
+        Transaction transaction = session.getTransaction();
+        String name = transaction.getSchemaChanges().getCatalog(cut).splitName(table.name()).name();
+        Catalog committed = cut.getCatalog();
+        if (committed.hasRelation(session.getSearchPath().resolveName(new RelationName(null, name), committed))) {
+            transaction.requireTemporaryWrite(name);
+        }
     }
 
     private @Nullable String takeIdempotencyKey() {

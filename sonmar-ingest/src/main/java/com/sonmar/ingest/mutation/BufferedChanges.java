@@ -72,6 +72,10 @@ public final class BufferedChanges implements TableChanges {
         }
     }
 
+    public String getTableName() {
+        return rows.getTable().name();
+    }
+
     public long getTableId() {
         return rows.getTable().id();
     }

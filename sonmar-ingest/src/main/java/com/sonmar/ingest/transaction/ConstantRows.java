@@ -2,6 +2,7 @@ package com.sonmar.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -108,7 +109,7 @@ final class ConstantRows {
     WriteDigest getDigest(@Nullable IdempotencyKey key) {
         long requestHash = findRequestDigest() instanceof HashCode digest ? digest.asLong() : rowsHash;
         WriteDigest digest = new WriteDigest(requestHash, input == null || hasKey() ? rowsHash : requestHash);
-        return key == null || key.isUnique() ? digest.appendText(command.table().name()) : digest;
+        return key == null || key.isUnique() ? digest.appendText(Schema.replaceTemporaryNames(command.table().name())) : digest;
     }
 
     private boolean hasKey() {

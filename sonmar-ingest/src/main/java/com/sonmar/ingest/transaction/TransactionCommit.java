@@ -1,5 +1,6 @@
 package com.sonmar.ingest.transaction;
 
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.PinnedCut;
@@ -120,9 +121,10 @@ record TransactionCommit(
         return getRowCounts(tables);
     }
 
+    /** Omits temporary tables, since their drop at the end of a session is no reason to load the rows again. */
     private static List<Long> listWrittenTableIds(List<BufferedChanges> tables) {
         return tables.stream()
-                .filter(table -> !table.getParts().isEmpty())
+                .filter(table -> !table.getParts().isEmpty() && !Schema.isTemporaryRelation(table.getTableName()))
                 .map(BufferedChanges::getTableId)
                 .toList();
     }

@@ -259,6 +259,40 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void storesARetriedLoadThroughATemporaryTableOnce() throws Exception {
+        String load = """
+                BEGIN; SET sonmar.idempotency_key = 'staged'; CREATE TEMP TABLE staged AS SELECT 1 AS n;
+                INSERT INTO staged VALUES (2); INSERT INTO loaded TABLE staged; COMMIT""";
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("CREATE TABLE loaded (n integer)");
+            for (int attempt = 0; attempt < 2; attempt++) {
+                try (SqlClient loader = openClient("sonmar")) {
+                    loader.execute(load);
+                    loader.execute("DROP TABLE IF EXISTS staged");
+                }
+                assertThat(admin.queryValue("SELECT sum(n) FROM loaded")).isEqualTo("3");
+            }
+        }
+    }
+
+    @Test
+    void refusesARetryThatLeavesATemporaryTableEmpty() throws Exception {
+        String load = """
+                BEGIN; SET sonmar.idempotency_key = 'kept'; INSERT INTO kept VALUES (1);
+                INSERT INTO copied_once TABLE kept; COMMIT""";
+        try (SqlClient first = openClient("sonmar");
+                SqlClient second = openClient("sonmar")) {
+            first.execute("CREATE TABLE copied_once (n integer); CREATE TEMP TABLE kept (n integer)");
+            second.execute("CREATE TEMP TABLE kept (n integer)");
+            first.execute(load);
+
+            second.assertFails("55000", load);
+
+            assertThat(first.queryValue("SELECT count(*) FROM copied_once")).isEqualTo("1");
+        }
+    }
+
     private static SqlClient openClient(String user) throws SQLException {
         return new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl(), user));
     }
