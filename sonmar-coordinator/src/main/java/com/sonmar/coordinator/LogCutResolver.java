@@ -149,7 +149,11 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         Cut cut = Cut.parseToken(token);
         String suffix = Cut.getClusterSuffix(token);
         if (suffix.isEmpty() || suffix.equals(clusterSuffix)) {
-            return resolveCut(cut);
+            return isInFuture(cut)
+                    ? openSavedCut(cut)
+                            .orElseThrow(() -> SqlState.INVALID_PARAMETER_VALUE.toException(
+                                    "the timestamp of cut token \"%.64s\" is in the future", token))
+                    : resolveCut(cut);
         }
         return openSavedCut(cut)
                 .orElseThrow(() -> ancestorSuffixes.contains(suffix)
@@ -181,6 +185,11 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             }
             return new OpenCut(cut, catalogStore.getVersion(cut.catalogVersion()), pins.acquire(cut.catalogVersion()));
         }
+    }
+
+    /** A client can edit a token's timestamp, which is the {@code now()} of the views that it reads. */
+    private boolean isInFuture(Cut cut) {
+        return cut.timestampMicros() > toEpochMicros(clock.instant()) + MAX_CLOCK_STEP_MICROS;
     }
 
     /** The pin is on a version that contains the saved cut, so a later drop does not affect a running query. */

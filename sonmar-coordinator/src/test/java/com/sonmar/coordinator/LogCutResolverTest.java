@@ -119,6 +119,18 @@ class LogCutResolverTest {
     }
 
     @Test
+    void refusesATokenWithAFutureTimestamp() {
+        String token = resolver.formatToken(takeFreshCut());
+        now = now.minus(Duration.ofMinutes(1));
+        resolver.resolveReference(token).close();
+
+        now = now.minusMillis(1);
+
+        assertThatThrownBy(() -> resolver.resolveReference(token).close())
+                .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE);
+    }
+
+    @Test
     void refusesTheTokenOfAnotherCluster() {
         Cut cut = takeFreshCut();
         resolver.resolveReference(cut.toToken()).close();

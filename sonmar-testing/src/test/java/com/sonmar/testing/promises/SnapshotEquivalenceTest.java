@@ -4,6 +4,7 @@ import static com.sonmar.testing.promises.PromiseClusters.addCutHint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.temporal.ChronoUnit;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
@@ -204,11 +205,11 @@ class SnapshotEquivalenceTest {
     private void checkSnapshots(State state) throws SQLException {
         Set<TableEntry> checkedEntries = new HashSet<>();
         for (long version = pin.getVersion(); version <= state.cut().catalogVersion(); version++) {
-            // A timestamp in the future passes the age check; the pin decides what is retained.
+            // A timestamp less than a minute ahead passes the age check; the pin decides what is retained.
             String token = new Cut(
                             version,
                             state.cut().positions(),
-                            state.cut().timestampMicros() + TimeUnit.HOURS.toMicros(1))
+                            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plusSeconds(50)))
                     .toToken();
             for (TableEntry entry : database.node
                     .metadata()
