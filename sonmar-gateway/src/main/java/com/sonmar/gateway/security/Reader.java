@@ -14,9 +14,10 @@ import java.util.Set;
  * Decides what a session's statements read. A plan that was bound for one reader is valid for an equal one.
  *
  * @param rejectsPolicies whether {@code row_security} is off
+ * @param hasToken whether the client has chosen the cut
  */
-public record Reader(Permissions permissions, boolean rejectsPolicies) {
-    private static final ReadAccess DENIED = new ReadAccess(Set.of(), null, false, ReadAccess.CURRENT_USER_ID, false);
+public record Reader(Permissions permissions, boolean rejectsPolicies, boolean hasToken) {
+    private static final ReadAccess DENIED = new ReadAccess(Set.of(), null, false, ReadAccess.CURRENT_USER_ID, false, false);
 
     /** Returns what the role {@code readerId} reads of a table or view of {@code definitions}, which may be the catalog of an old cut. */
     public ReadAccess resolveAccess(long relationId, long readerId, Catalog definitions) {
@@ -45,7 +46,8 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
                 policies,
                 policies != null && rejectsPolicies,
                 ReadAccess.CURRENT_USER_ID,
-                false);
+                false,
+                policies != null && hasToken);
     }
 
     /**
@@ -67,11 +69,11 @@ public record Reader(Permissions permissions, boolean rejectsPolicies) {
         Set<Integer> columnIds =
                 canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
         if (columnIds != null && columnIds.isEmpty()) {
-            return new ReadAccess(null, null, false, readerId, false);
+            return new ReadAccess(null, null, false, readerId, false, false);
         }
         boolean isBarrier =
                 access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
-        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier);
+        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier, false);
     }
 
     private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {

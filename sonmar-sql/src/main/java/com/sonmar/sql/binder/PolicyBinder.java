@@ -19,13 +19,27 @@ import java.util.function.IntFunction;
  */
 record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expression> columns) {
     /** A row must satisfy a permissive policy and every restrictive one. */
-    Expression bindPolicies(List<RowPolicy> policies) {
+    Expression bindPolicies(List<RowPolicy> policies, boolean hasToken) {
         List<Expression> alternatives = new ArrayList<>();
         List<Expression> conjuncts = new ArrayList<>();
         policies.forEach(
                 policy -> (policy.permissive() ? alternatives : conjuncts).add(bindCondition(policy.condition())));
         conjuncts.addFirst(Expressions.or(alternatives));
-        return Expressions.and(conjuncts);
+        Expression condition = Expressions.and(conjuncts);
+        return hasToken ? Expressions.rewrite(condition, this::replaceCutValue) : condition;
+    }
+
+    /** Makes a value such as {@code now()} that of a fresh cut. Without a token it stays a call, which keeps a panel incremental. */
+    private Expression replaceCutValue(Expression node) {
+        if (!Environment.dependsOnCut(node)) {
+            return node;
+        }
+        if (!Expressions.getReferencedColumns(node).isEmpty()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "a cut token is not supported with a policy of table \"%s\" that calls age(column) or converts a text column to a time",
+                    table.name());
+        }
+        return createParameter(node);
     }
 
     Expression bindCondition(RowPolicy.Condition condition) {

@@ -33,7 +33,7 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
             }
             rows = scan.filter(
                     new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index)))
-                            .bindPolicies(policies));
+                            .bindPolicies(policies, access.hasToken()));
         }
         return denyColumns(
                 rows,

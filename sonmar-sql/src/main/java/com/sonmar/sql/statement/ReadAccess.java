@@ -13,18 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param rejectsPolicies whether a policy on this relation, or one that reads it, is an error, as with {@code row_security} off
  * @param sourceReaderId the role with whose rights a view reads its sources
  * @param isBarrier whether a view has the option {@code security_barrier}
+ * @param hasToken whether {@code policies} apply at a cut that the client has chosen, whose timestamp they must not use
  */
 public record ReadAccess(
         @Nullable Set<Integer> columnIds,
         @Nullable List<RowPolicy> policies,
         boolean rejectsPolicies,
         long sourceReaderId,
-        boolean isBarrier) {
+        boolean isBarrier,
+ boolean hasToken) {
     /** In place of a role's ID, it stands for the role that runs the statement. */
     public static final long CURRENT_USER_ID = -1;
 
-    public static final ReadAccess UNRESTRICTED = new ReadAccess(null, null, false, CURRENT_USER_ID, false);
+    public static final ReadAccess UNRESTRICTED = new ReadAccess(null, null, false, CURRENT_USER_ID, false, false);
 
     /** That of a view's text that has since been replaced or dropped. It reads with the current user's rights, and no policy may rely on it. */
-    public static final ReadAccess OUTDATED_VIEW = new ReadAccess(null, null, true, CURRENT_USER_ID, false);
+    public static final ReadAccess OUTDATED_VIEW = new ReadAccess(null, null, true, CURRENT_USER_ID, false, false);
 }

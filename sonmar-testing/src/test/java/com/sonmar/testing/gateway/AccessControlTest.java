@@ -293,6 +293,26 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void evaluatesAPolicyWithTheCurrentTimeAtAnOldCut() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER pat; CREATE TABLE offers AS SELECT n AS hours FROM generate_series(0, 1) n;
+                    GRANT SELECT ON offers TO pat; ALTER TABLE offers ENABLE ROW LEVEL SECURITY""");
+            List<String> cut = admin.queryRows("SELECT sonmar.current_cut(), now()").getFirst();
+            String query = "/*+ cut('" + cut.getFirst() + "') */ SELECT count(*) FROM offers";
+            String start = "timestamptz '" + cut.getLast() + "'";
+            admin.execute("CREATE POLICY valid ON offers USING (" + start + " + hours * interval '1 hour' >= now())");
+            await().until(() -> admin.queryValue("SELECT now() > " + start).equals("t"));
+            try (SqlClient pat = openClient("pat")) {
+                assertThat(pat.queryValue("SELECT count(*) FROM offers")).isEqualTo("1");
+                assertThat(pat.queryValue(query)).isEqualTo("1");
+                admin.execute("CREATE POLICY recent ON offers USING (age(" + start + " + hours * interval '1 hour') < interval '1 day')");
+                pat.assertFails("0A000", query);
+            }
+        }
+    }
+
     private static SqlClient openClient(String user) throws SQLException {
         return new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl(), user));
     }
