@@ -248,6 +248,9 @@ final class PlannedStatement implements SessionStatement {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "gen_random_uuid() is supported only in writes, because a query's rerun at its cut must return the same rows");
         }
+        if (query.plan() instanceof PlanNode.Explain) {
+            new PolicySubqueries(session).checkExplainable(query.parameters());
+        }
         StatementContext context = createContext(cut);
         PlanNode plan = context.bindPlan(query.plan(), context.collectParameterValues(query.parameters(), parameters));
         SessionVariables variables = session.getVariables();

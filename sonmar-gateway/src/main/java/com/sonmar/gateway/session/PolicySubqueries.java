@@ -1,5 +1,9 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.statement.SessionValue;
+import com.sonmar.sql.statement.Parameters;
+import com.sonmar.sql.statement.ReadAccess;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
@@ -39,6 +43,18 @@ record PolicySubqueries(GatewaySession session) {
                         .run(overlaid.orElse(current), cut, options)
                         .readAll());
         return new Value(types.getFirst(), row.getColumn(0).getObject(0));
+    }
+
+    /** Throws SQLSTATE 0A000 if EXPLAIN would show the result of a subquery that has run with rights that the user lacks. */
+    void checkExplainable(Parameters parameters) {
+        for (SessionValue value : parameters.sessionValues()) {
+            if (value instanceof SessionValue.PolicySubquery subquery
+                    && subquery.readerId() != ReadAccess.CURRENT_USER_ID
+                    && !session.getPermissions().hasRightsOf(subquery.readerId())) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "EXPLAIN is not supported for another role's view that reads a table under a policy with a subquery");
+            }
+        }
     }
 
     private static PlanNode updateScans(PlanNode plan, Catalog catalog) {

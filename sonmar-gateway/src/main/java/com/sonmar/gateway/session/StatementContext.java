@@ -41,7 +41,7 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                         case SessionValue.UserName _ -> Value.ofText(getUser().getCurrentName());
                         case SessionValue.SessionUserName _ ->
                             Value.ofText(getUser().name());
-                        case SessionValue.PolicySubquery(PlanNode plan) ->
+                        case SessionValue.PolicySubquery(PlanNode plan, long _) ->
                             new PolicySubqueries(session).evaluatePlan(bindPlan(plan, values), isFresh ? cut : null);
                         case SessionValue.BackendProcessId _ ->
                             new Value(

@@ -117,6 +117,10 @@ final class NamedRelations {
         return tables.resolveAccess(relationId, readerId);
     }
 
+    long getReaderId() {
+        return readerId;
+    }
+
     void omitWholeRows() {
         omitsWholeRows = true;
     }

@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
@@ -39,7 +40,7 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                     "a cut token is not supported with a policy of table \"%s\" that calls age(column) or converts a text column to a time",
                     table.name());
         }
-        return createParameter(node);
+        return createParameter(node, ReadAccess.CURRENT_USER_ID);
     }
 
     Expression bindCondition(RowPolicy.Condition condition) {
@@ -76,8 +77,9 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                     "a subquery that reads the row of table \"%s\" is not supported in its policy; write column IN (SELECT ...)",
                     table.name());
         }
+        long readerId = context.getNamedRelations().getReaderId();
         if (operands.isEmpty()) {
-            return createParameter(node);
+            return createParameter(node, readerId);
         }
         Expression array = SubqueryBinder.collectArray(
                 subquery.relation(),
@@ -88,16 +90,16 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                                         Placeholders.SubqueryKind.SCALAR, rows.project(List.of(output)), List.of(), ""),
                                 List.of(),
                                 output.type()));
-        return context.getCoercions().createCall("= any", List.of(operands.getFirst(), createParameter(array)));
+        return context.getCoercions().createCall("= any", List.of(operands.getFirst(), createParameter(array, readerId)));
     }
 
-    private Expression createParameter(Expression subquery) {
+    private Expression createParameter(Expression subquery, long readerId) {
         RowSource row = new RowSource(context, context.getRelations().createSingleRow());
         Expression value = row.resolve(subquery);
         return context.getParameters()
                 .addSessionValue(
                         new SessionValue.PolicySubquery(
-                                row.getRelation().project(List.of(value)).toPlan()),
+                                row.getRelation().project(List.of(value)).toPlan(), readerId),
                         value.type());
     }
 }

@@ -19,8 +19,12 @@ public sealed interface SessionValue
     /** {@code session_user}, which SET ROLE does not change. */
     record SessionUserName() implements SessionValue {}
 
-    /** The only value of {@code plan} at the statement's cut. The plan's parameters are earlier session values. */
-    record PolicySubquery(PlanNode plan) implements SessionValue {}
+    /**
+     * The only value of {@code plan} at a fresh cut. The plan's parameters are earlier session values.
+     *
+     * @param readerId the role with whose rights the plan reads, or {@link ReadAccess#CURRENT_USER_ID}
+     */
+    record PolicySubquery(PlanNode plan, long readerId) implements SessionValue {}
 
     /** A random text for each execution of a write. A query has none, since its rerun must return the same rows. */
     record WriteNonce() implements SessionValue {}

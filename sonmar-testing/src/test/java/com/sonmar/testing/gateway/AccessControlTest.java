@@ -313,6 +313,25 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void explainsNoPolicySubqueryOfAnotherRole() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER author; CREATE USER visitor; CREATE TABLE blocked AS SELECT 'hidden' AS store;
+                    CREATE TABLE tickets AS SELECT 1 AS id, 'open' AS store; GRANT SELECT ON tickets, blocked TO author;
+                    ALTER TABLE tickets ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY allowed ON tickets USING (store NOT IN (TABLE blocked));
+                    CREATE VIEW ticket_ids AS SELECT id FROM tickets; ALTER VIEW ticket_ids OWNER TO author;
+                    GRANT SELECT ON ticket_ids TO visitor""");
+            try (SqlClient author = openClient("author");
+                    SqlClient visitor = openClient("visitor")) {
+                assertThat(visitor.queryValue("TABLE ticket_ids")).isEqualTo("1");
+                visitor.assertFails("0A000", "EXPLAIN SELECT * FROM ticket_ids");
+                assertThat(author.queryRows("EXPLAIN SELECT * FROM ticket_ids").toString()).contains("hidden");
+            }
+        }
+    }
+
     private static SqlClient openClient(String user) throws SQLException {
         return new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl(), user));
     }
