@@ -1,5 +1,7 @@
 package com.sonmar.gateway.security;
 
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.security.AccessOption;
@@ -76,11 +78,16 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier, false);
     }
 
+    /** A dropped relation needs the schema that it has in {@code definitions}. If that is dropped too, its ownership has ended. */
     private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {
         Catalog latest = rights.catalog();
-        String name = latest.findRelationName(relationId)
-                .or(() -> definitions.findRelationName(relationId))
-                .orElse("");
-        return rights.hasSchemaPrivilege(latest.getSchemaOf(name), Privilege.USAGE);
+        if (latest.findRelationName(relationId).orElse(null) instanceof String name) {
+            return rights.hasSchemaPrivilege(latest.getSchemaOf(name), Privilege.USAGE);
+        }
+        Schema former = definitions.getSchemaOf(definitions.findRelationName(relationId).orElse(""));
+        Schema schema = latest.findSchema(former.name())
+                .filter(current -> current.id() == former.id())
+                .orElseGet(() -> new Schema(former.id(), former.name(), Account.ADMIN_ID));
+        return rights.hasSchemaPrivilege(schema, Privilege.USAGE);
     }
 }

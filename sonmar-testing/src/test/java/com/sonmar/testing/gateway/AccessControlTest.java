@@ -332,6 +332,24 @@ class AccessControlTest {
         }
     }
 
+    @Test
+    void requiresUsageOfADroppedSchemaAtAnOldCut() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER outsider; CREATE USER insider; CREATE SCHEMA closed; CREATE TABLE closed.files AS SELECT 1 AS n;
+                    GRANT SELECT ON closed.files TO outsider, insider; GRANT USAGE ON SCHEMA closed TO insider""");
+            String query = "/*+ cut('" + admin.queryValue("SELECT sonmar.current_cut()") + "') */ TABLE closed.files";
+            admin.execute("DROP SCHEMA closed CASCADE");
+            try (SqlClient outsider = openClient("outsider");
+                    SqlClient insider = openClient("insider")) {
+                outsider.assertFails(DENIED, query);
+                assertThat(insider.queryValue(query)).isEqualTo("1");
+                admin.execute("CREATE SCHEMA closed AUTHORIZATION outsider");
+                outsider.assertFails(DENIED, query);
+            }
+        }
+    }
+
     private static SqlClient openClient(String user) throws SQLException {
         return new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl(), user));
     }
