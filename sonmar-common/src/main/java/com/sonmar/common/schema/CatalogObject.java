@@ -1,6 +1,5 @@
 package com.sonmar.common.schema;
 
-import java.util.regex.Pattern;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.DefaultGrant;
 import com.sonmar.common.security.Privilege;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,9 @@ public sealed interface CatalogObject {
 
         /** Returns {@code text} with the alias for each temporary schema's name, so that it is equal in all sessions. */
         public static String replaceTemporaryNames(String text) {
-            return text.contains(TEMPORARY_PREFIX) ? TEMPORARY_NAME.matcher(text).replaceAll(TEMPORARY_ALIAS) : text;
+            return text.contains(TEMPORARY_PREFIX)
+                    ? TEMPORARY_NAME.matcher(text).replaceAll(TEMPORARY_ALIAS)
+                    : text;
         }
 
         /** Returns whether {@code storedName} is in the temporary schema of any session. */

@@ -1,8 +1,8 @@
 package com.sonmar.gateway.security;
 
 import com.sonmar.common.schema.CatalogObject.Account;
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.Privilege;
@@ -19,7 +19,8 @@ import java.util.Set;
  * @param hasToken whether the client has chosen the cut
  */
 public record Reader(Permissions permissions, boolean rejectsPolicies, boolean hasToken) {
-    private static final ReadAccess DENIED = new ReadAccess(Set.of(), null, false, ReadAccess.CURRENT_USER_ID, false, false);
+    private static final ReadAccess DENIED =
+            new ReadAccess(Set.of(), null, false, ReadAccess.CURRENT_USER_ID, false, false);
 
     /** Returns what the role {@code readerId} reads of a table or view of {@code definitions}, which may be the catalog of an old cut. */
     public ReadAccess resolveAccess(long relationId, long readerId, Catalog definitions) {
@@ -84,7 +85,8 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         if (latest.findRelationName(relationId).orElse(null) instanceof String name) {
             return rights.hasSchemaPrivilege(latest.getSchemaOf(name), Privilege.USAGE);
         }
-        Schema former = definitions.getSchemaOf(definitions.findRelationName(relationId).orElse(""));
+        Schema former =
+                definitions.getSchemaOf(definitions.findRelationName(relationId).orElse(""));
         Schema schema = latest.findSchema(former.name())
                 .filter(current -> current.id() == former.id())
                 .orElseGet(() -> new Schema(former.id(), former.name(), Account.ADMIN_ID));

@@ -325,7 +325,10 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private Reader createReader(Permissions permissions) {
-        return new Reader(permissions, !session.getVariables().isOn(SessionVariable.ROW_SECURITY), isRead() && findCutToken() != null);
+        return new Reader(
+                permissions,
+                !session.getVariables().isOn(SessionVariable.ROW_SECURITY),
+                isRead() && findCutToken() != null);
     }
 
     BoundStatement planWithCatalog(Catalog catalog) {

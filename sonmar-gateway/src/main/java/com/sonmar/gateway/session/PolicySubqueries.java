@@ -1,12 +1,9 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.statement.SessionValue;
-import com.sonmar.sql.statement.Parameters;
-import com.sonmar.sql.statement.ReadAccess;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -17,6 +14,9 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.sql.statement.Parameters;
+import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.sql.statement.SessionValue;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.gateway.schema.SchemaChange;

@@ -2,14 +2,13 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.schema.RelationName;
-import com.sonmar.metadata.Catalog;
-import com.sonmar.coordinator.PinnedCut;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.Value;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
@@ -17,6 +16,7 @@ import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
@@ -96,7 +96,8 @@ record WriteStatements(GatewaySession session) {
         Transaction transaction = session.getTransaction();
         String timeZone = session.getTimeZone();
         // A key belongs to its table, and a retry on another connection has other temporary tables.
-        boolean isTemporary = session.getSearchPath().isTemporaryRelation(command.table().name());
+        boolean isTemporary =
+                session.getSearchPath().isTemporaryRelation(command.table().name());
         if (isTemporary) {
             recordTemporaryWrite(command.table());
         }
@@ -115,7 +116,11 @@ record WriteStatements(GatewaySession session) {
     private void recordTemporaryWrite(TableDefinition table) {
         PinnedCut cut = session.getCuts().getSharedCut();
         Transaction transaction = session.getTransaction();
-        String name = transaction.getSchemaChanges().getCatalog(cut).splitName(table.name()).name();
+        String name = transaction
+                .getSchemaChanges()
+                .getCatalog(cut)
+                .splitName(table.name())
+                .name();
         Catalog committed = cut.getCatalog();
         if (committed.hasRelation(session.getSearchPath().resolveName(new RelationName(null, name), committed))) {
             transaction.requireTemporaryWrite(name);

@@ -2,7 +2,6 @@ package com.sonmar.ingest.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -10,6 +9,7 @@ import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.append.LoadReader;
@@ -109,7 +109,9 @@ final class ConstantRows {
     WriteDigest getDigest(@Nullable IdempotencyKey key) {
         long requestHash = findRequestDigest() instanceof HashCode digest ? digest.asLong() : rowsHash;
         WriteDigest digest = new WriteDigest(requestHash, input == null || hasKey() ? rowsHash : requestHash);
-        return key == null || key.isUnique() ? digest.appendText(Schema.replaceTemporaryNames(command.table().name())) : digest;
+        return key == null || key.isUnique()
+                ? digest.appendText(Schema.replaceTemporaryNames(command.table().name()))
+                : digest;
     }
 
     private boolean hasKey() {

@@ -1,8 +1,8 @@
 package com.sonmar.ingest.transaction;
 
-import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.append.Part;

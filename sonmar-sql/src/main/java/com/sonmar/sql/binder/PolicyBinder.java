@@ -1,12 +1,12 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +90,8 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                                         Placeholders.SubqueryKind.SCALAR, rows.project(List.of(output)), List.of(), ""),
                                 List.of(),
                                 output.type()));
-        return context.getCoercions().createCall("= any", List.of(operands.getFirst(), createParameter(array, readerId)));
+        return context.getCoercions()
+                .createCall("= any", List.of(operands.getFirst(), createParameter(array, readerId)));
     }
 
     private Expression createParameter(Expression subquery, long readerId) {

@@ -21,7 +21,7 @@ public record ReadAccess(
         boolean rejectsPolicies,
         long sourceReaderId,
         boolean isBarrier,
- boolean hasToken) {
+        boolean hasToken) {
     /** In place of a role's ID, it stands for the role that runs the statement. */
     public static final long CURRENT_USER_ID = -1;
 

@@ -299,7 +299,8 @@ class AccessControlTest {
             admin.execute("""
                     CREATE USER pat; CREATE TABLE offers AS SELECT n AS hours FROM generate_series(0, 1) n;
                     GRANT SELECT ON offers TO pat; ALTER TABLE offers ENABLE ROW LEVEL SECURITY""");
-            List<String> cut = admin.queryRows("SELECT sonmar.current_cut(), now()").getFirst();
+            List<String> cut =
+                    admin.queryRows("SELECT sonmar.current_cut(), now()").getFirst();
             String query = "/*+ cut('" + cut.getFirst() + "') */ SELECT count(*) FROM offers";
             String start = "timestamptz '" + cut.getLast() + "'";
             admin.execute("CREATE POLICY valid ON offers USING (" + start + " + hours * interval '1 hour' >= now())");
@@ -307,7 +308,8 @@ class AccessControlTest {
             try (SqlClient pat = openClient("pat")) {
                 assertThat(pat.queryValue("SELECT count(*) FROM offers")).isEqualTo("1");
                 assertThat(pat.queryValue(query)).isEqualTo("1");
-                admin.execute("CREATE POLICY recent ON offers USING (age(" + start + " + hours * interval '1 hour') < interval '1 day')");
+                admin.execute("CREATE POLICY recent ON offers USING (age(" + start
+                        + " + hours * interval '1 hour') < interval '1 day')");
                 pat.assertFails("0A000", query);
             }
         }
@@ -327,7 +329,8 @@ class AccessControlTest {
                     SqlClient visitor = openClient("visitor")) {
                 assertThat(visitor.queryValue("TABLE ticket_ids")).isEqualTo("1");
                 visitor.assertFails("0A000", "EXPLAIN SELECT * FROM ticket_ids");
-                assertThat(author.queryRows("EXPLAIN SELECT * FROM ticket_ids").toString()).contains("hidden");
+                assertThat(author.queryRows("EXPLAIN SELECT * FROM ticket_ids").toString())
+                        .contains("hidden");
             }
         }
     }

@@ -4,7 +4,6 @@ import static com.sonmar.testing.promises.PromiseClusters.addCutHint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.time.temporal.ChronoUnit;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -209,7 +208,8 @@ class SnapshotEquivalenceTest {
             String token = new Cut(
                             version,
                             state.cut().positions(),
-                            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plusSeconds(50)))
+                            ChronoUnit.MICROS.between(
+                                    Instant.EPOCH, Instant.now().plusSeconds(50)))
                     .toToken();
             for (TableEntry entry : database.node
                     .metadata()
