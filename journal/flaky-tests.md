@@ -74,3 +74,7 @@ At 3b55c64e it broke three progress limits and no safety check, while over ten o
 `RowShapeTest` failed once when it restarted its cluster: the worker's port was in use. A killed process loses its command line first, and its sockets only after its memory is unmapped.
 The launcher took the missing command line for the exit, and allowed 4 s more for the ports. That a worker with mapped segment files needed longer is the probable cause; the run left no evidence.
 The launcher now waits for the ports for as long as the pid exists without a command line, up to two minutes.
+
+## A slow statement was not logged
+
+`QueryIsolationTest` expected one slow statement in the gateway's log, which takes ten such lines a second. The previous test had just ended twelve slow queries at once. The test now repeats its statement until the line appears.

@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -63,17 +64,17 @@ class QueryIsolationTest {
 
     @Test
     void logsSlowAndFailedStatementsWithoutPasswords() throws IOException {
-        runQuery("SELECT pg_sleep(0.01)");
+        Path logFile = cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).logFile();
+        // The slow statements of the previous test may have used up the log's rate limit.
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            runQuery("SELECT pg_sleep(0.01)");
+            assertThat(Files.readString(logFile)).contains(" ms; SQL: SELECT pg_sleep(0.01)");
+        });
         runQuery("SELECT 1 /\n0");
         runQuery("CREATE USER intern PASSWORD swordfish");
         runQuery("CRATE USER intern PASSWORD 'swordfish'");
-        assertThat(Files.readString(cluster.getProcesses()
-                        .getNode(TestCluster.FIRST_GATEWAY)
-                        .logFile()))
-                .contains(
-                        " ms; SQL: SELECT pg_sleep(0.01)",
-                        "SQLSTATE 22012: division by zero; SQL: SELECT 1 / 0",
-                        "SQL: CREATE USER ...")
+        assertThat(Files.readString(logFile))
+                .contains("SQLSTATE 22012: division by zero; SQL: SELECT 1 / 0", "SQL: CREATE USER ...")
                 .doesNotContain("swordfish");
     }
 
