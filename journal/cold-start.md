@@ -52,7 +52,7 @@ Unit tests count the rows or the checkpoints of the first three. The noise of th
 ## A restart of all workers
 
 The restore of the saved views took 14 s, of which about 1 s was its own CPU time. Requests stopped waiting after 10 s, so they could open the stores at a newer snapshot than the saved states need.
-They now wait for 25 s. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
+A wait of 25 s was reverted: it also held every request while the object store was silent, and `IsolatedWorkerTest` failed. A separate timeout for the listing is untried. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
 
 ## One worker fails
 
@@ -64,7 +64,7 @@ With all of these changes, at 60,000 changes/s and 600 queries/s, no panel faile
 | `ADD COLUMN`, and then its drop | 296 | 58 |
 | A worker is killed, and returns with an empty disk | 107 | 209 in its first 25 s |
 
-The machine then stalled, so the run did not show that worker taking its views back, nor the restart of all workers with the longer timeout.
+The machine then stalled, so the run did not show that worker taking its views back, nor the restart of all workers.
 
 ## What did not pay
 

@@ -56,10 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class FragmentCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(15);
-
-    /** A busy new process has needed 14 s. A restore that ends later is wasted, and all views start over. */
-    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(25);
-
+    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration PRELOAD_INTERVAL = Duration.ofSeconds(2);
     private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
