@@ -69,6 +69,6 @@ A view whose history is covered stops computing its cube ahead, and the idle cub
 
 ## Not measured
 
-- Two sizes a factor of ten apart, and any run on an idle machine.
+- Two sizes a factor of ten apart. The smaller one is in [the documentation](../docs/summaries.md#cost). The run with 2 billion rows reached its limit of 480 s on 32 idle cores, in a phase that its filtered output does not show.
 - The share of the varied workload's panels that summaries serve. The one run was void, because the host ran out of memory.
-- A restart with the final code. Before the ranges became one constant, 24 new panels a second had a p99 of 4.6 s in the first 5 s, and under 100 ms from 10 s on; 90 a second had not recovered after 25 s.
+- A restart at a high rate of new panels with the final code. Before the ranges became one constant, on the shared cores, 24 new panels a second had a p99 of 4.6 s in the first 5 s, and under 100 ms from 10 s on; 90 a second had not recovered after 25 s.
