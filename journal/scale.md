@@ -372,3 +372,30 @@ It was stopped after 12 minutes, so **no answer was checked.** The figures are f
 
 4. Do 136 cores, with groups of four, hold the load? Question 2 applies to them.
 5. Is the memory beyond the budgets in glibc's arenas? One group gets the `malloc` tunables of `cluster start`, and native memory tracking shows the rest.
+
+### The second run (d691fd65)
+
+It had six log hosts and six gateways of 4 cores, eight workers of 8, two tiering nodes of 4 and two scanners of 8. At least two hosts lacked AVX-512. It was stopped after 400 s, before any fault and any check.
+The progress lines count only the panels that end within 1 to 6 s; these are their sums over all generators.
+
+| Period | Such panels a second, of 2,400 | Changes a second | Observation |
+| --- | --- | --- | --- |
+| 0 to 100 s | 83, rising to 2,101 | 0.2M to 1.4M | Two of the six gateways were saturated, and the others 70% idle. Writes fell 85 s behind. The first writes were now acknowledged within 20 s. |
+| 100 to 160 s | About 2,400 | 4.5M to 5.2M | The writes caught up, and the workers went from 60% to over 95% busy. |
+| 160 to 400 s | 506 to 1,820 | 3M from 260 s | The workers stayed saturated. About 40,000 statements were active, the oldest for 30 s. |
+
+**The overload outlasted its cause.** Each worker had 1,400 to 2,700 scans open. In 12 thread dumps of one, 82 of 159 running stacks were in wide steps of views, half of them in the aggregation. A late refresh
+reads more rows than a punctual one, so a backlog may sustain itself; that is not confirmed, and 64 worker cores may simply be too few. The run of 70f2044 also stalled at 160 s, so a catch-up of the writes is the first suspect for that too.
+The log nodes sent 820 MB/s in one sample at 3M changes a second, which is twice the estimate of the sizing page.
+
+**The generators send each gateway an equal share,** and a producer has one request in flight. So the slowest gateway sets every producer's rate.
+
+**Question 5 is open.** At about 21 to 23 GiB resident, a worker with the tunables was 0.5 GB above the JVM's committed memory, and one without them 1.4 GB. The run ended before the budgets were full.
+Segments were only 4.8 GB of 8.2 to 8.6 GB of native memory.
+
+### Ingest against log nodes (d691fd65)
+
+The docs have the measured 30 s. The means of the last 60 s were 2.1M, 4.9M and 7.0M changes a second. With three log nodes, single periods of 5 s ranged from 0.6M to 3.2M, and gateways refused writes as overloaded.
+
+The earlier ceiling of 4.5M came with fewer gateways and producers, and is gone. Now no host was over 72% busy, and at every size the busiest log host sent 124 to 153 MB/s, which is about what two of these hosts can exchange.
+That points to the network, but no run with a faster one has confirmed it. A change costs the log nodes about 140 bytes of output, against 22 that it takes in the log; two followers, tiering and the backup explain 88.
