@@ -78,3 +78,4 @@ The launcher now waits for the ports for as long as the pid exists without a com
 ## A slow statement was not logged
 
 `QueryIsolationTest` expected one slow statement in the gateway's log, which takes ten such lines a second. The previous test had just ended twelve slow queries at once. The test now repeats its statement until the line appears.
+A model that did not write the change judged it slightly less strict: the first execution need not be logged. The check for passwords is unchanged.

@@ -85,3 +85,20 @@ Key lookups have a tail of their own: 7% of them took 20 ms or more, mostly with
 The mean is about ten times the floor. The slowest queries now are mostly those that get no hedge and meet a pause: large states, long scans, key lookups and first executions.
 The stages were not timed at full load, where the median is three times that of these runs.
 Group sizes (`cache.replica-count`, `cache.worker-count`) have still not been compared.
+
+## Runs at full load
+
+The command is that of the docs, on 32 idle EPYC cores, with warm-ups of 90 to 130 s. Only the first two rows alternated with each other. Latencies are in ms.
+
+| Commit | Options | p99 of each run | Acknowledgement p99 | Panels failed in the cold start |
+| --- | --- | --- | --- | --- |
+| 032aa99f | | 117, 129, 113 | 188 to 271 | 105,000 to 130,000 |
+| 43339488 | | 121, 115, 100 | 568 to 7,021 | 176,000 to 181,000 |
+| fa16d355 | | 130, 92 | 154 | 171,000 to 172,000 |
+| fa16d355 or 27387bfd | No analysts; the second also without a batch delay | 182, 117 | 210, 149 | 171,000, 143,000 |
+| d691fd65 | | 106, 75, 70 | 34 to 42 | 94,000 to 148,000 |
+
+Without analysts, the nodes used 18 cores and the p99 was no lower. So stalls set it then, not a shortage of CPU.
+
+The varied workload at 200,000 changes/s had a median of 722 ms at 27387bfd, where 12% of the panels failed, and of 72 ms at 04ea9f46, on another seed. Release 0.2.0 or an earlier one had p99s of 137 to 17,629 ms on six seeds
+after a warm-up of 150 s, and medians of 16 to 96 ms. With 0.55 of the standard workload's history, it had p99s of 171 to 489 ms.
