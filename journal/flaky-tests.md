@@ -79,3 +79,8 @@ The launcher now waits for the ports for as long as the pid exists without a com
 
 `QueryIsolationTest` expected one slow statement in the gateway's log, which takes ten such lines a second. The previous test had just ended twelve slow queries at once. The test now repeats its statement until the line appears.
 A model that did not write the change judged it slightly less strict: the first execution need not be logged. The check for passwords is unchanged.
+
+## A column missed the disk cache
+
+`ColumnCacheTest` failed once: a column that it had read twice was not on disk. The read of a small file's footer puts its chunks into the reader's own cache, which has size 0 in that test but evicts on another thread.
+From the code, both reads can hit there, and then neither reaches the disk cache. The test now clears the reader's cache before each read.

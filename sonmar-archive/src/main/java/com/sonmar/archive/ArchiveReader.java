@@ -3,6 +3,7 @@ package com.sonmar.archive;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.ByteStreams;
 import com.sonmar.archive.parquet.ChunkBlocks;
 import com.sonmar.archive.parquet.ParquetFooter;
@@ -96,6 +97,12 @@ public final class ArchiveReader {
     public ArchiveReader(ObjectStore store, double chunkCacheFraction) {
         this.store = store;
         chunks = Caches.create(chunkCacheFraction, bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
+    }
+
+    /** Even a cache of size 0 keeps an entry until another thread evicts it. */
+    @VisibleForTesting
+    void clearChunkCache() {
+        chunks.synchronous().invalidateAll();
     }
 
     /** Returns, in file order, the row groups that may have a row within {@code bounds}. */

@@ -95,6 +95,7 @@ class ColumnCacheTest {
     private void checkFile(ColumnCache cache, int index, Access access) {
         ArchiveFile file = files.get(index);
         RowGroup rowGroup = reader.listRowGroups(TABLE, file, ScanBounds.ALL).getFirst();
+        reader.clearChunkCache();
         LongVector values = (LongVector) cache.fetchColumns(TABLE, file, rowGroup, List.of(0), access)
                 .get()
                 .getFirst()
