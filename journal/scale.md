@@ -399,3 +399,15 @@ The docs have the measured 30 s. The means of the last 60 s were 2.1M, 4.9M and 
 
 The earlier ceiling of 4.5M came with fewer gateways and producers, and is gone. Now no host was over 72% busy, and at every size the busiest log host sent 124 to 153 MB/s, which is about what two of these hosts can exchange.
 That points to the network, but no run with a faster one has confirmed it. A change costs the log nodes about 140 bytes of output, against 22 that it takes in the log; two followers, tiering and the backup explain 88.
+
+## Sixth attempt: where the time goes
+
+### Questions
+
+One machine cannot hold the ten-minute window at 3M changes a second, so these need many hosts.
+
+1. With enough workers to hold the load, where does a refresh's time go, and how far is that from the hardware's limit?
+2. In a cold start, when are half, 90% and all of the workers ready, and why are the last ones last?
+3. How few workers hold the load, once the answers to 1 and 2 have been acted on?
+4. With a full window, how many panels fail when a node of each role is killed or paused, a zone is cut off, or all power is cut?
+5. Is the p99 any worse with about 1,000 processes?
