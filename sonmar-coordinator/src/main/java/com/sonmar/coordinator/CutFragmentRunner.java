@@ -7,6 +7,7 @@ import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.dispatch.WorkerClient;
@@ -81,7 +82,9 @@ record CutFragmentRunner(
     public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
         CacheResult cached = runOnCache(table, fragment);
-        TracedOutput output = cached.hasOutput() ? toOutput(cached) : scanTable(table, fragment);
+        TracedOutput output = cached.hasOutput()
+                ? toOutput(cached)
+                : RefreshStage.SCAN_CALL.recordCall(() -> scanTable(table, fragment));
         if (!output.cacheUse().isUsed()) {
             output = output.withCacheUse(cached.getOutcome().toCacheUse());
         }

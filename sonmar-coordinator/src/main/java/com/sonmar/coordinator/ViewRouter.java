@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.dispatch.CacheClient;
 import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.RetractableAggregation;
@@ -107,12 +108,12 @@ final class ViewRouter {
                 fragment.context().nowMicros(),
                 cursors,
                 CacheRequest.Effort.LOAD_ROWS);
-        CacheResult result = cache.refreshView(
+        CacheResult result = RefreshStage.VIEW_CALL.recordCall(() -> cache.refreshView(
                 id.isNew() ? request : request.withoutTemplate(),
                 request,
                 placementKey,
                 hedgesEarly && cursors == null,
-                budget);
+                budget));
         if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
             return result;
         }

@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -122,9 +123,13 @@ public final class WorkerPeers implements CachePeers {
             return localCache.apply(request, resultMemory);
         }
         try (MemoryBudget budget = memory.createRefreshBudget()) {
-            return workers.startCacheCall(worker, request, attempt)
-                    .awaitResult(budget)
-                    .reserveBatches(resultMemory);
+            long startNanos = System.nanoTime();
+            CacheResult result =
+                    workers.startCacheCall(worker, request, attempt).awaitResult(budget);
+            if (request instanceof CacheRequest.Delta) {
+                RefreshStage.PEER_CALL.recordSince(startNanos);
+            }
+            return result.reserveBatches(resultMemory);
         }
     }
 

@@ -71,7 +71,8 @@ public final class NodeHttpServer implements AutoCloseable {
                         new JvmThreadMetrics(),
                         new ProcessorMetrics(),
                         new UptimeMetrics(),
-                        new GcPauses())
+                        new GcPauses(),
+                        new RefreshStageMetrics())
                 .forEach(binder -> binder.bindTo(meterRegistry));
         server.setExecutor(role == Role.GATEWAY ? new BacklogBypassExecutor() : Thread::startVirtualThread);
         server.createContext("/", exchange -> routeRequest(exchange, role))

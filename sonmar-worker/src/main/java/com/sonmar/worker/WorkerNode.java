@@ -10,6 +10,7 @@ import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.ServingGroup;
@@ -193,9 +194,10 @@ public final class WorkerNode implements RoleService {
         node.registerWork(
                 WorkerProtocol.START,
                 request -> node.scans.start(request.scanId(), spills -> node.scanFragment(request, spills)));
-        node.registerWork(
-                WorkerProtocol.CALL_CACHE,
-                message -> node.scans.start(message.scanId(), _ -> node.answerCacheRequest(message.request())));
+        node.registerWork(WorkerProtocol.CALL_CACHE, message -> {
+            long arrivalNanos = System.nanoTime();
+            return node.scans.start(message.scanId(), _ -> node.answerCacheRequest(message.request(), arrivalNanos));
+        });
         node.registerWork(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
@@ -260,8 +262,14 @@ public final class WorkerNode implements RoleService {
     }
 
     /** The reply's memory is reserved until its last page has been taken. */
-    private ScanResult answerCacheRequest(CacheRequest request) {
-        return cache.createBudget().closeOnFailure(memory -> ScanResult.of(callCache(request, memory), memory));
+    private ScanResult answerCacheRequest(CacheRequest request, long arrivalNanos) {
+        long startNanos = RefreshStage.THREAD_WAIT.recordSince(arrivalNanos);
+        ScanResult result =
+                cache.createBudget().closeOnFailure(memory -> ScanResult.of(callCache(request, memory), memory));
+        if (request instanceof CacheRequest.PanelRefresh) {
+            RefreshStage.REFRESH.recordSince(startNanos);
+        }
+        return result;
     }
 
     private CacheResult callCache(CacheRequest request, MemoryBudget resultMemory) {

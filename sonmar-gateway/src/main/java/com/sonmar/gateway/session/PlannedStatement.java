@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
@@ -198,6 +199,7 @@ final class PlannedStatement implements SessionStatement {
                 session.getCuts().releaseSharedCut();
                 permit.waitUntilGranted();
             }
+            RefreshStage.ADMISSION.recordSince(startNanos);
             StatementResult result = readAtCut(parameters, startNanos);
             permit.recordSuccess();
             session.getLoadTicket().recordSuccess(shapeHash);
@@ -206,7 +208,8 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult readAtCut(Function<PinnedCut, List<Value>> parameters, long startNanos) {
-        Lease acquired = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
+        Lease acquired = RefreshStage.CUT.recordCall(
+                () -> acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true)));
         Lease lease = outlivesTransaction && !acquired.owner()
                 ? new Lease(
                         session.getServices()
@@ -218,9 +221,11 @@ final class PlannedStatement implements SessionStatement {
         BoundStatement.Query query;
         BatchStream batches;
         try {
-            bound = planStatement(lease.pinnedCut());
+            bound = RefreshStage.PLANNING.recordCall(() -> planStatement(lease.pinnedCut()));
             query = bound instanceof BoundStatement.CopyTo copy ? copy.query() : (BoundStatement.Query) bound;
+            long executionStartNanos = System.nanoTime();
             batches = startQuery(query, parameters.apply(lease.pinnedCut()), lease.pinnedCut());
+            RefreshStage.EXECUTION.recordSince(executionStartNanos);
         } catch (RuntimeException | Error e) {
             lease.close();
             throw e;

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -139,7 +140,9 @@ final class ChangeLog {
         LogWindow span =
                 new LogWindow(from.positions().min(to), from.positions().max(to));
         requestCount.increment();
+        long startNanos = System.nanoTime();
         readEntriesBefore(span.end());
+        RefreshStage.CHANGES_WAIT.recordSince(startNanos);
         List<ChangeSet> chain = sets;
         while (!isComplete(chain, span, columns, from.times())) {
             TableCut cut = source.getCut();

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -47,6 +48,10 @@ final class DeltaEvaluator {
     }
 
     CacheResult computeDelta() {
+        return RefreshStage.LOCAL_DELTA.recordCall(this::evaluateRequest);
+    }
+
+    private CacheResult evaluateRequest() {
         Input input = Input.create(request.fragment(), store);
         Optional<CacheOutcome> miss =
                 recordUse(input).or(() -> planAdditions(input)).or(this::planRemoval);
@@ -57,7 +62,8 @@ final class DeltaEvaluator {
             }
         }
         return miss.map(CacheResult::of)
-                .orElseGet(() -> scans.runScans(request.policy().allowsLongScans()));
+                .orElseGet(() -> RefreshStage.SEGMENT_SCAN.recordCall(
+                        () -> scans.runScans(request.policy().allowsLongScans())));
     }
 
     private Optional<CacheOutcome> recordUse(Input input) {

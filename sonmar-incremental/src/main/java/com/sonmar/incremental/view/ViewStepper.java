@@ -1,6 +1,7 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
@@ -42,7 +43,8 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
                 target,
                 policy,
                 true,
-                step -> computeOutput(view, target, policy, memory)
+                step -> RefreshStage.OUTPUT
+                        .recordCall(() -> computeOutput(view, target, policy, memory))
                         .map(output -> output.hasOutput()
                                 ? CacheResult.of(
                                         step.getOutcome(), step.summary().readRowCount(), output.batches())
@@ -85,14 +87,16 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
             boolean discardsState) {
         IncrementalView.Version start = step.getStart();
         try (MemoryBudget memory = pool.createBudget()) {
-            CacheResult delta = computeDelta(start, target, policy, memory);
+            CacheResult delta = RefreshStage.GROUP_DELTA.recordCall(() -> computeDelta(start, target, policy, memory));
             if (delta.getOutcome() == CacheOutcome.COLD || delta.getOutcome() == CacheOutcome.MEMORY_IN_USE) {
                 return Optional.of(delta);
             }
+            long waitStartNanos = System.nanoTime();
             step.awaitPreviousStep();
             return view.accessVersion(start, () -> {
+                RefreshStage.VIEW_WAIT.recordSince(waitStartNanos);
                 if (delta.hasOutput()) {
-                    return applyDelta(view, view.getTable(memory), target, delta);
+                    return RefreshStage.APPLY.recordCall(() -> applyDelta(view, view.getTable(memory), target, delta));
                 }
                 if (discardsState
                         && start.cut().positions().isAtOrBefore(target.cut().positions())) {

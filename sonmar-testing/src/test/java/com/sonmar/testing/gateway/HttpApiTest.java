@@ -72,7 +72,11 @@ class HttpApiTest {
                                 result.get("cut").asText()))
                         .body()))
                 .isEqualTo(result);
-        assertThat(cluster.sendGet(GATEWAY, "/metrics").body()).contains("sonmar_query_duration", "sonmar_write_rows");
+        assertThat(cluster.sendGet(GATEWAY, "/metrics").body())
+                .contains(
+                        "sonmar_query_duration",
+                        "sonmar_write_rows",
+                        "sonmar_refresh_stage_seconds_bucket{stage=\"cut\"");
     }
 
     @Test
