@@ -1,22 +1,32 @@
 package com.sonmar.node;
 
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
- * Runs each task on a virtual thread or, while those queue for their carriers, on a platform thread if one is free. A gateway's health
- * checks and writes would otherwise wait for seconds behind its queries, which a load balancer takes for a failure.
+ * Runs each task on a virtual thread or, if those have recently queued for their carriers, on a platform thread if one is free. A gateway's
+ * health checks and writes would otherwise wait for seconds behind its queries and logins.
  */
 final class BacklogBypassExecutor implements Executor {
     private static final int MAX_PLATFORM_THREAD_COUNT = 128;
     private static final long IDLE_SECONDS = 10;
 
-    private final VirtualThreadSchedulerMXBean scheduler =
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    /**
+     * A saturated gateway's queue is empty at some instants. A write that started on a virtual thread then would queue again after each
+     * read of its body, also while it holds one of the cores that other writes wait for.
+     */
+    static final Duration BYPASS_PERIOD = Duration.ofSeconds(5);
+
+    private final BooleanSupplier hasBacklog;
+    private final LongSupplier nanoClock;
+    private volatile long bypassEndNanos;
 
     /** The threads end when they are idle, so they need no shutdown. */
     private final Executor platformThreads = new ThreadPoolExecutor(
@@ -28,9 +38,29 @@ final class BacklogBypassExecutor implements Executor {
             Thread.ofPlatform().name("http-", 0).daemon().factory(),
             (task, _) -> Thread.startVirtualThread(task));
 
+    BacklogBypassExecutor() {
+        this(createBacklogTest(), System::nanoTime);
+    }
+
+    BacklogBypassExecutor(BooleanSupplier hasBacklog, LongSupplier nanoClock) {
+        this.hasBacklog = hasBacklog;
+        this.nanoClock = nanoClock;
+        bypassEndNanos = nanoClock.getAsLong();
+    }
+
+    private static BooleanSupplier createBacklogTest() {
+        VirtualThreadSchedulerMXBean scheduler =
+                ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+        return () -> scheduler.getQueuedVirtualThreadCount() > scheduler.getParallelism();
+    }
+
     @Override
     public void execute(Runnable task) {
-        if (scheduler.getQueuedVirtualThreadCount() > scheduler.getParallelism()) {
+        long nowNanos = nanoClock.getAsLong();
+        if (hasBacklog.getAsBoolean()) {
+            bypassEndNanos = nowNanos + BYPASS_PERIOD.toNanos();
+        }
+        if (nowNanos - bypassEndNanos < 0) {
             platformThreads.execute(task);
         } else {
             Thread.startVirtualThread(task);
