@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.ingest.format.InputFormat;
@@ -11,9 +12,10 @@ import com.sonmar.ingest.mutation.UpdateLineage;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One write to one table. Plans and expressions have no parameters. */
+/** One write to one table. Plans and expressions have no parameters. The plan of an UPDATE or DELETE may end with outputs for {@link ReturnedRows}. */
 public sealed interface WriteCommand {
     TableDefinition table();
 
@@ -23,7 +25,7 @@ public sealed interface WriteCommand {
             return List.of();
         }
         List<TableDefinition> tables = Plans.listScannedTables(StatementRows.getSource(this));
-        return this instanceof Insert ? tables : tables.subList(1, tables.size());
+        return startsWithTargetScan() ? tables.subList(1, tables.size()) : tables;
     }
 
     /** Returns scans of the columns whose values the write uses, also those of its target. */
@@ -51,12 +53,22 @@ public sealed interface WriteCommand {
                         && table.isKeyed()
                         && (!InsertOnConflict.replacesWholeRow(table, action)
                                 || InsertOnConflict.updatesFromOwnTable(table, source, action))
-                : !loadsRows();
+                : changesRows();
     }
 
-    /** Returns false for UPDATE and DELETE, which only change existing rows. */
+    /** Returns false for a statement that only changes existing rows. */
     default boolean loadsRows() {
-        return !(this instanceof Update || this instanceof Delete);
+        return this instanceof Merge merge ? merge.actions().contains(MergeAction.INSERT) : !changesRows();
+    }
+
+    /** Returns whether it is a statement that selects existing rows to replace or delete. */
+    default boolean changesRows() {
+        return startsWithTargetScan() || this instanceof Merge;
+    }
+
+    /** Returns whether the first leaf of its plan scans the rows to change. */
+    default boolean startsWithTargetScan() {
+        return this instanceof Update || this instanceof Delete;
     }
 
     /** Rows in an external format. {@code input} is read to its end, unless it is invalid, and is not closed. */
@@ -79,4 +91,12 @@ public sealed interface WriteCommand {
      * row's identity and then its time column, if the table has one.
      */
     record Delete(TableDefinition table, PlanNode source) implements WriteCommand {}
+
+    /**
+     * {@code source} has the outputs of an {@link Update}, and last the {@link MergeAction}.
+     *
+     * @param matchesByKey whether each source row can affect only the primary key that it also inserts
+     */
+    record Merge(TableDefinition table, PlanNode source, Set<MergeAction> actions, boolean matchesByKey)
+            implements WriteCommand {}
 }

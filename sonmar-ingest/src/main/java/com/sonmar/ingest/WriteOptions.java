@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.google.common.hash.HashCode;
+import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.union.Cut;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param precedingDelete the session's last DELETE from the table in an earlier transaction, if no load with a key has succeeded since
  * @param syntaxText returns the syntax tree and the parameters, by which releases 0.1.0 and 0.2.0 identified a statement
  * @param freshCut a cut that is fresh for this write and pinned during {@link WriteTransaction#add}; null if the write resolves its own
+ * @param returnedRows receives the result of the RETURNING clause, if there is one
  */
 public record WriteOptions(
         String timeZone,
@@ -24,12 +26,13 @@ public record WriteOptions(
         @Nullable Supplier<HashCode> statementDigest,
         @Nullable PrecedingDelete precedingDelete,
         @Nullable Supplier<String> syntaxText,
-        @Nullable Cut freshCut) {
+        @Nullable Cut freshCut,
+        @Nullable ReturnedRows returnedRows) {
     /** @param executionId differs between any two executions of the statement with {@code digest}, also in different sessions */
     public record PrecedingDelete(HashCode digest, long executionId) {}
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey, @Nullable String userName) {
-        this(timeZone, idempotencyKey, userName, null, null, null, null);
+        this(timeZone, idempotencyKey, userName, null, null, null, null, null);
     }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey) {
@@ -37,6 +40,7 @@ public record WriteOptions(
     }
 
     public WriteOptions withoutFreshCut() {
-        return new WriteOptions(timeZone, idempotencyKey, userName, statementDigest, precedingDelete, syntaxText, null);
+        return new WriteOptions(
+                timeZone, idempotencyKey, userName, statementDigest, precedingDelete, syntaxText, null, returnedRows);
     }
 }

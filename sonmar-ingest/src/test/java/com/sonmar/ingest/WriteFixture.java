@@ -63,7 +63,7 @@ public abstract class WriteFixture {
     }
 
     protected static WriteOptions createOptions(String text, String idempotencyKey) {
-        return new WriteOptions("UTC", idempotencyKey, null, () -> digestText(text), null, null, null);
+        return new WriteOptions("UTC", idempotencyKey, null, () -> digestText(text), null, null, null, null);
     }
 
     protected static HashCode digestText(String text) {

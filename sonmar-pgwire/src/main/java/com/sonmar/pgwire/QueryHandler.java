@@ -72,9 +72,10 @@ final class QueryHandler implements AutoCloseable {
         for (int index = 0; index < parsed.size(); index++) {
             cancellation.throwIfCanceled();
             cancellation.startOperation(session.getStatementTimeout());
-            if (executeStatement(parsed.get(index), List.of(), index == parsed.size() - 1)
-                    instanceof StatementResult.Rows rows) {
+            boolean isLast = index == parsed.size() - 1;
+            if (executeStatement(parsed.get(index), List.of(), isLast) instanceof StatementResult.Rows rows) {
                 try (RowSender sender = new RowSender(rows, Formats.TEXT, session.getTimeZone())) {
+                    settleWriteGroup(rows, isLast);
                     writer.writeRowDescription(rows.columns(), Formats.TEXT);
                     sender.sendRows(writer, cancellation, Long.MAX_VALUE);
                 }
@@ -220,6 +221,7 @@ final class QueryHandler implements AutoCloseable {
         } else if (executeStatement(requireNonNull(statement), portal.getParameters(), isLast)
                 instanceof StatementResult.Rows rows) {
             sender = portal.openRows(rows, session.getTimeZone());
+            settleWriteGroup(rows, isLast);
         } else {
             return;
         }
@@ -293,7 +295,7 @@ final class QueryHandler implements AutoCloseable {
         session.setMoreStatements(!isLast);
         StatementResult result = statement.execute(parameters);
         // BEGIN, COMMIT and ROLLBACK end a write group.
-        if (result instanceof StatementResult.Rows || !session.hasWriteGroup()) {
+        if (!session.hasWriteGroup()) {
             reportWriteGroup();
         }
         if (result instanceof StatementResult.Completion(String tag, boolean isChange)) {
@@ -309,6 +311,17 @@ final class QueryHandler implements AutoCloseable {
             closePortalsSince(session.getSavepointId());
         }
         return result;
+    }
+
+    /** A write that ends its group commits before its rows are sent, so that a conflict can still change them. */
+    private void settleWriteGroup(StatementResult.Rows rows, boolean isLast) {
+        if (rows.isChange() && isLast && session.hasWriteGroup()) {
+            commitWriteGroup();
+            // A cancellation would now report a committed write as failed.
+            cancellation.endOperation();
+        } else {
+            reportWriteGroup();
+        }
     }
 
     private void releaseHeldOutput() {

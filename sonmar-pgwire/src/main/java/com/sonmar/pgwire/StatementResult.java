@@ -17,7 +17,14 @@ public sealed interface StatementResult {
         }
     }
 
-    /** A result set. The receiver closes {@code batches}; {@code tagFormatter} maps the row count to the command tag. */
-    record Rows(List<ResultColumn> columns, BatchStream batches, LongFunction<String> tagFormatter)
-            implements StatementResult {}
+    /** A result set. The receiver closes {@code batches}; {@code tagFormatter} maps the row count to the command tag.
+     *
+     * @param isChange whether they are the RETURNING rows of a write. That is committed or reported before they are read.
+     */
+    record Rows(List<ResultColumn> columns, BatchStream batches, LongFunction<String> tagFormatter, boolean isChange)
+            implements StatementResult {
+        public Rows(List<ResultColumn> columns, BatchStream batches, LongFunction<String> tagFormatter) {
+            this(columns, batches, tagFormatter, false);
+        }
+    }
 }

@@ -102,10 +102,10 @@ public final class Planner {
                         statement.cutHint());
             case BoundStatement.Update update ->
                 new BoundStatement.Update(
-                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), update.parameters());
+                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), null, update.parameters());
             case BoundStatement.Delete delete ->
                 new BoundStatement.Delete(
-                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), delete.parameters());
+                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), null, delete.parameters());
             default -> throw new IllegalStateException("a statement of kind " + statement.kind() + " has a shape");
         };
     }

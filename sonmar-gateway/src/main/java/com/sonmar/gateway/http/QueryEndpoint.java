@@ -72,7 +72,14 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                 }
                 json.writeStartObject();
                 switch (executeStatement(session, statement, sql, exchange)) {
-                    case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);
+                    case StatementResult.Rows rows -> {
+                        writeRows(rows.columns(), rows.batches(), json, output);
+                        if (rows.isChange()) {
+                            // The commit comes last, since a result that is too large must leave nothing written.
+                            session.reportWriteGroup();
+                            session.commitWriteGroup();
+                        }
+                    }
                     case StatementResult.Completion completion -> {
                         writeRows(List.of(), BatchStream.of(List.of()), json, output);
                         json.writeStringField(

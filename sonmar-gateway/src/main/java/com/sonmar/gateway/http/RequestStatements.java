@@ -45,7 +45,7 @@ final class RequestStatements {
         };
         if (!isRepeatable) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "Idempotency-Key \"%s\" applies only to INSERT, UPDATE and DELETE; send this statement without it",
+                    "Idempotency-Key \"%s\" applies only to INSERT, UPDATE, DELETE and MERGE; send this statement without it",
                     key);
         }
     }

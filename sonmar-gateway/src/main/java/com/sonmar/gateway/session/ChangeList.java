@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class ChangeList {
             @Nullable UsedKey key,
             long tableId,
             boolean changesRows,
+            boolean returnsRows,
             List<Long> sourceTableIds,
             @Nullable HashCode deleteDigest)
             implements Change {}
@@ -46,9 +48,13 @@ final class ChangeList {
                 tagFormatter,
                 options.idempotencyKey() instanceof String key ? new UsedKey(key, command.table()) : null,
                 command.table().id(),
-                !command.loadsRows(),
+                command.changesRows(),
+                options.returnedRows() != null,
                 command.listSourceTables().stream().map(TableDefinition::id).toList(),
                 command instanceof WriteCommand.Delete
+                                || (command instanceof WriteCommand.Merge merge
+                                        && !merge.loadsRows()
+                                        && merge.actions().contains(MergeAction.DELETE))
                         ? requireNonNull(options.statementDigest()).get()
                         : null));
     }
@@ -64,6 +70,10 @@ final class ChangeList {
 
     boolean hasWrites() {
         return changes.stream().anyMatch(Write.class::isInstance);
+    }
+
+    boolean hasReturningClause() {
+        return listWrites(changes.size()).stream().anyMatch(Write::returnsRows);
     }
 
     /** Discards all but the first {@code count} changes. */
@@ -88,7 +98,11 @@ final class ChangeList {
         for (int index = 0; index < changes.size(); index++) {
             String tag = switch (changes.get(index)) {
                 case SchemaStatement statement -> statement.tag();
-                case Write write -> write.tagFormatter().apply(remainingCounts.next());
+                case Write write -> {
+                    long rowCount = remainingCounts.next();
+                    // A result set ends with its own tag.
+                    yield write.returnsRows() ? null : write.tagFormatter().apply(rowCount);
+                }
             };
             if (tag != null && index >= reportedCount) {
                 tags.add(tag);

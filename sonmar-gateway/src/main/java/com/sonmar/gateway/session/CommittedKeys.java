@@ -88,7 +88,11 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
     }
 
     private @Nullable String findTargetName(DataStatement statement) {
-        FromItem.TableReference target = switch (statement.syntax()) {
+        StatementNode syntax = statement.syntax() instanceof StatementNode.ReturningNode returning
+                ? returning.write()
+                : statement.syntax();
+        FromItem.TableReference target = switch (syntax) {
+            case StatementNode.MergeNode merge -> merge.table();
             case StatementNode.InsertNode insert -> insert.table();
             case StatementNode.UpdateNode update -> update.table();
             case StatementNode.DeleteNode delete -> delete.table();

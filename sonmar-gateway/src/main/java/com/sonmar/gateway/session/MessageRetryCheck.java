@@ -28,7 +28,9 @@ final class MessageRetryCheck {
                     && set.name().equalsIgnoreCase(SessionVariable.IDEMPOTENCY_KEY.getSqlName())) {
                 key = set.value();
             } else if (statement instanceof DataStatement write && !write.kind().isRead()) {
-                removesRows |= write.kind() == DataStatement.Kind.UPDATE || write.kind() == DataStatement.Kind.DELETE;
+                removesRows |= write.kind() == DataStatement.Kind.UPDATE
+                        || write.kind() == DataStatement.Kind.DELETE
+                        || write.kind() == DataStatement.Kind.MERGE;
                 if (key != null && !key.isEmpty()) {
                     if (followsRemoval
                             && new CommittedKeys(

@@ -83,7 +83,8 @@ final class PlannedStatement implements SessionStatement {
             types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
             parameterTypes = List.copyOf(types);
             return new Description(
-                    parameterTypes, bound instanceof BoundStatement.Query query ? getColumns(query) : null);
+                    parameterTypes,
+                    bound instanceof BoundStatement.Query query ? getColumns(query) : findReturnedColumns(bound));
         }
     }
 
@@ -175,9 +176,10 @@ final class PlannedStatement implements SessionStatement {
                 yield new StatementResult.Completion("CREATE TABLE", true);
             }
             default -> {
-                String tag = new WriteStatements(session).addWrite(statement, bound, values);
+                WriteStatements writes = new WriteStatements(session);
+                String tag = writes.addWrite(statement, bound, values);
                 new WriteNameCheck(session, this).checkSources(bound, planningCut.getCatalog());
-                yield new StatementResult.Completion(tag, true);
+                yield writes.createResult(tag, findReturnedColumns(bound));
             }
         };
         session.getAudit().recordStatement(statement, bound, sql, parameters);
@@ -352,7 +354,17 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private static List<ResultColumn> getColumns(BoundStatement.Query query) {
-        return query.columns().stream()
+        return toResultColumns(query.columns());
+    }
+
+    private static @Nullable List<ResultColumn> findReturnedColumns(BoundStatement write) {
+        return write.returning() instanceof BoundStatement.Returning returning
+                ? toResultColumns(returning.columns())
+                : null;
+    }
+
+    private static List<ResultColumn> toResultColumns(List<BoundStatement.OutputColumn> columns) {
+        return columns.stream()
                 .map(column -> new ResultColumn(column.name(), column.type()))
                 .toList();
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.gateway.audit.AuditEvent;
 import com.sonmar.gateway.audit.AuditLog;
@@ -122,6 +123,10 @@ final class SessionAudit {
             case BoundStatement.Update update when !update.table().isKeyed() -> AuditEvent.Kind.ERASURE;
             case BoundStatement.CreateTable _, SchemaCommand _, SourceCommand _, Command.ChangeAccounts _ ->
                 AuditEvent.Kind.DDL;
+            case BoundStatement.Merge merge
+            when merge.actions().contains(MergeAction.DELETE)
+                    || (!merge.table().isKeyed() && merge.actions().contains(MergeAction.UPDATE)) ->
+                AuditEvent.Kind.ERASURE;
             case BoundStatement.Call _ -> AuditEvent.Kind.CALL;
             default -> null;
         };

@@ -2,10 +2,12 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.SchemaCommand;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -27,9 +29,12 @@ final class StatementPrivileges {
                 permissions.checkPrivilege(insert.table(), Privilege.WRITE);
                 if (insert.onConflict() != null) {
                     permissions.checkPrivilege(insert.table(), Privilege.READ);
+                } else if (insert.returning() instanceof BoundStatement.Returning returning) {
+                    checkReturnedColumns(insert.table(), returning, permissions);
                 }
             }
             case BoundStatement.Update update -> checkChange(update.table(), permissions);
+            case BoundStatement.Merge merge -> checkChange(merge.table(), permissions);
             case BoundStatement.Delete delete -> checkChange(delete.table(), permissions);
             // Procedures checks the table once it has evaluated the argument.
             case BoundStatement.Call call when Procedures.TABLE_PROCEDURES.contains(call.procedure()) -> {}
@@ -61,6 +66,18 @@ final class StatementPrivileges {
             // These are checked against the catalog version that they change.
             case SchemaCommand _, Command.ChangeAccounts _ -> {}
             default -> permissions.get().checkSuperuser();
+        }
+    }
+
+    private static void checkReturnedColumns(
+            TableDefinition table, BoundStatement.Returning returning, Permissions permissions) {
+        if (permissions.findReadableColumns(table.id()) instanceof Set<Integer> readableIds
+                && returning.expressions().stream()
+                        .flatMapToInt(expression -> Expressions.getReferencedColumns(expression).stream())
+                        .anyMatch(index -> index < table.columns().size()
+                                && !readableIds.contains(
+                                        table.columns().get(index).id()))) {
+            permissions.checkPrivilege(table, Privilege.READ);
         }
     }
 

@@ -1,7 +1,9 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -12,6 +14,7 @@ import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +51,9 @@ final class Transaction {
     private final ChangeList changes = new ChangeList();
 
     private @Nullable WriteTransaction writes;
+    /** The writes whose RETURNING rows are being sent, which keep their memory past the commit. */
+    private @Nullable WriteTransaction sendingWrites;
+
     private @Nullable Cut lastWriteCut;
     private @Nullable String requiredTemporaryName;
     private long savepointCount;
@@ -216,7 +223,7 @@ final class Transaction {
     String addWrite(LongFunction<String> tagFormatter, WriteCommand command, WriteOptions options) {
         hasRunQuery = true;
         long tableId = command.table().id();
-        if (!command.loadsRows() && requestsRepeatableRead() && schemaChanges.isReadBeforeCommit(tableId)) {
+        if (command.changesRows() && requestsRepeatableRead() && schemaChanges.isReadBeforeCommit(tableId)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "in REPEATABLE READ, a message cannot change table \"%s\" after a CALL, because it read that table at an earlier cut; put the CALL last",
                     command.table().name());
@@ -233,9 +240,16 @@ final class Transaction {
                 schemaChanges.requireUnchanged(tableId, cuts.getTransactionCut());
             }
         }
-        List<PlanNode.Scan> scans = command.listUsedColumns();
+        List<PlanNode.Scan> scans = new ArrayList<>(command.listUsedColumns());
         Supplier<PinnedCut> readCut = isRepeatableRead ? cuts::getTransactionCutForWrite : cuts::getSharedCut;
         command.listSourceTables().forEach(table -> schemaChanges.recordCopySource(table, readCut.get()));
+        boolean showsStoredRows = options.returnedRows() != null && command.readsTargetRows();
+        if (showsStoredRows && mayContinue()) {
+            TableDefinition table = command.table();
+            scans.add(new PlanNode.Scan(
+                    table, IntStream.range(0, table.columns().size()).boxed().toList()));
+            schemaChanges.recordCopySource(table, readCut.get());
+        }
         schemaChanges.recordWrite(command, cuts.getSharedCut());
         scans.forEach(scan -> schemaChanges.recordRead(scan, readCut.get()));
         long rowCount = buffer.add(command, options, isRepeatableRead ? cuts::getTransactionCutForWrite : null);
@@ -243,9 +257,27 @@ final class Transaction {
         if (!isRepeatableRead) {
             cuts.recordWriteAtOwnCut();
             lastWriteCut = scans.isEmpty() ? null : buffer.getLastReadCut();
+        } else if (options.returnedRows() != null && !scans.isEmpty()) {
+            // The client sees values of the transaction's cut, as after a query.
+            cuts.getTransactionCut();
         }
         changes.addWrite(tagFormatter, command, options);
         return tagFormatter.apply(rowCount);
+    }
+
+    /** Returns the result of the last write's RETURNING clause. */
+    BatchStream openReturnedRows(ReturnedRows rows) {
+        if (mayContinue()) {
+            return rows.openStream();
+        }
+        WriteTransaction buffer = getWrites();
+        sendingWrites = buffer;
+        return rows.openStream().onClose(() -> {
+            sendingWrites = null;
+            if (!buffer.equals(writes)) {
+                buffer.close();
+            }
+        });
     }
 
     /** Makes the commit fail if it is a duplicate, which would omit a write to the temporary table {@code tableName}. */
@@ -346,6 +378,11 @@ final class Transaction {
         CommitOutcome outcome = commitWrites(buffer);
         if (outcome.duplicateKey() instanceof String key) {
             retryHistory.recordDuplicate(key, tables);
+            if (changes.hasReturningClause()) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "the first attempt with idempotency key \"%s\" was applied, and this one has written nothing; the result of RETURNING is not recorded",
+                        key);
+            }
             if (requiredTemporaryName != null) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                         "the first attempt with idempotency key \"%s\" was applied, and this one has written nothing, also not to the temporary table \"%s\"",
@@ -438,7 +475,11 @@ final class Transaction {
         cuts.releaseAll();
         changes.rollBackTo(0);
         if (writes != null) {
-            writes.close();
+            if (writes.equals(sendingWrites)) {
+                writes.releaseCuts();
+            } else {
+                writes.close();
+            }
             writes = null;
         }
     }

@@ -60,6 +60,7 @@ record WriteNameCheck(GatewaySession session, PlannedStatement statement) {
         return switch (bound) {
             case BoundStatement.Insert insert -> insert.source();
             case BoundStatement.Update update -> update.source();
+            case BoundStatement.Merge merge -> merge.source();
             case BoundStatement.CreateTable create ->
                 requireNonNull(create.query()).plan();
             default -> ((BoundStatement.Delete) bound).source();

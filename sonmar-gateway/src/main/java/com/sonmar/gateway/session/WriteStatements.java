@@ -11,13 +11,17 @@ import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.pgwire.ResultColumn;
+import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;
@@ -29,12 +33,37 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Turns INSERT, UPDATE, DELETE, COPY FROM and CREATE TABLE AS into buffered writes of the session's transaction. */
-record WriteStatements(GatewaySession session) {
+/** Turns INSERT, UPDATE, DELETE, MERGE, COPY FROM and CREATE TABLE AS into buffered writes of the session's transaction. */
+final class WriteStatements {
+    private final GatewaySession session;
+    private @Nullable ReturnedRows returnedRows;
+    private String tagPrefix = "";
+    private List<Expression> returnedExpressions = List.of();
+
+    /** An instance adds one write. */
+    WriteStatements(GatewaySession session) {
+        this.session = session;
+    }
+
+    /** Returns the result of the write, whose provisional tag is {@code tag}. {@code columns} is null without RETURNING. */
+    StatementResult createResult(String tag, @Nullable List<ResultColumn> columns) {
+        return columns == null
+                ? new StatementResult.Completion(tag, true)
+                : new StatementResult.Rows(
+                        columns,
+                        session.getTransaction().openReturnedRows(requireNonNull(returnedRows)),
+                        rowCount -> tagPrefix + rowCount,
+                        true);
+    }
+
     /** Buffers the write, uses up the session's idempotency key unless its table is temporary, and returns the provisional command tag. */
     String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
         List<Value> clientValues = values.subList(0, bound.parameters().types().size());
+        returnedExpressions = bound.returning() instanceof BoundStatement.Returning returning
+                ? Plans.rewriteAll(
+                        returning.expressions(), expression -> Expressions.bindParameters(expression, values))
+                : List.of();
         return switch (bound) {
             case BoundStatement.Insert insert ->
                 addCommand("INSERT 0 ", createInsert(insert, values), statement, clientValues);
@@ -47,6 +76,12 @@ record WriteStatements(GatewaySession session) {
                 checkTargetSource(delete.source(), "DELETE");
                 WriteCommand command = new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values));
                 yield addCommand("DELETE ", command, statement, clientValues);
+            }
+            case BoundStatement.Merge merge -> {
+                checkTargetSource(merge.source(), "MERGE");
+                WriteCommand command = new WriteCommand.Merge(
+                        merge.table(), bindPlan(merge.source(), values), merge.actions(), merge.matchesByKey());
+                yield addCommand("MERGE ", command, statement, clientValues);
             }
             case BoundStatement.CopyFrom copy -> addCommand("COPY ", createLoad(copy), statement, clientValues);
             case BoundStatement.CreateTable create -> {
@@ -85,6 +120,8 @@ record WriteStatements(GatewaySession session) {
 
     private String addCommand(
             String tagPrefix, WriteCommand command, DataStatement statement, List<Value> clientValues) {
+        this.tagPrefix = tagPrefix;
+        returnedRows = returnedExpressions.isEmpty() ? null : new ReturnedRows(command.table(), returnedExpressions);
         return addCommand(rowCount -> tagPrefix + rowCount, command, statement, clientValues);
     }
 
@@ -108,7 +145,8 @@ record WriteStatements(GatewaySession session) {
                 Suppliers.memoize(() -> StatementDigests.digestStatement(statement, clientValues, timeZone)),
                 transaction.getRetryHistory().findDelete(command.table().id()),
                 () -> statement.syntax() + " " + clientValues,
-                session.getCuts().findCutForWrite());
+                session.getCuts().findCutForWrite(),
+                returnedRows);
         return transaction.addWrite(tagFormatter, command, options);
     }
 

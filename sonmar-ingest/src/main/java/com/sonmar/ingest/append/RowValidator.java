@@ -94,7 +94,7 @@ public final class RowValidator {
         }
     }
 
-    private void checkNotNull(InputRows rows, int column) {
+    public void checkNotNull(InputRows rows, int column) {
         Column definition = table.columns().get(column);
         boolean[] nulls = rows.rows().getColumn(column).nulls();
         boolean isRequired = isRequired(column);

@@ -36,6 +36,13 @@ public record InputRows(
         return deletes != null && deletes[row];
     }
 
+    public InputRows withFirstColumns(int columnCount) {
+        return rows.columns().size() == columnCount
+                ? this
+                : new InputRows(
+                        new Batch(rows.columns().subList(0, columnCount), rows.rowCount()), deletes, updatedColumns);
+    }
+
     /** Returns the rows from {@code start} to {@code end}, exclusive. */
     public InputRows slice(int start, int end) {
         return new InputRows(

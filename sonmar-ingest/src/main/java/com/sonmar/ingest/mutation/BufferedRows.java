@@ -55,8 +55,13 @@ public final class BufferedRows {
         observedEndIndex = Math.max(observedEndIndex, endIndex);
     }
 
-    public int getObservedEndIndex() {
-        return observedEndIndex;
+    /** The client has received the result of each RETURNING clause before {@code reportedEndIndex}. */
+    public int getObservedEndIndex(int reportedEndIndex) {
+        return writes.headMap(reportedEndIndex, false).entrySet().stream()
+                .filter(entry -> entry.getValue() instanceof ConditionalWrite write
+                        && write.cut().findReturnedRows() != null)
+                .mapToInt(entry -> entry.getKey() + 1)
+                .reduce(observedEndIndex, Math::max);
     }
 
     public List<Part> listParts() {

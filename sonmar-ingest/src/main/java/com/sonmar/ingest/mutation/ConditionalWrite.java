@@ -12,6 +12,7 @@ import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** An evaluated {@link KeyedStatement}. It keeps its cut, at which every later evaluation reads all but the target's rows. */
@@ -28,12 +29,14 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
         buffered.indexWrites(table);
+        Consumer<InputRows> output = rows -> {
+            builder.add(validator.validate(rows.withFirstColumns(table.columns().size())));
+            cut.addReturnedRows(rows.rows());
+        };
         if (!table.isVersioned() || statement.comparesVersions()) {
-            statement.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
+            statement.evaluateAll(cut, buffered, output);
         } else {
-            for (InputRows rows : evaluateVersionedChanges(statement, cut, buffered, memory)) {
-                builder.add(validator.validate(rows));
-            }
+            evaluateVersionedChanges(statement, cut, buffered, memory).forEach(output);
         }
         List<Part> parts = builder.finish();
         memory.reserve(ESTIMATED_BYTES);
@@ -79,12 +82,19 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             BiConsumer<RowKey, KeyChange> consumer) {
         RowValidator validator = new RowValidator(getTable());
         List<InputRows> changes = new ArrayList<>();
+        if (cut.findReturnedRows() instanceof ReturnedRows returned) {
+            returned.removeRows(keys);
+        }
         runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
             memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
+            InputRows applied = !getTable().isVersioned() || statement.comparesVersions()
+                    ? rows
+                    : KeyVersions.omitStaleChanges(getTable(), rows, input::findVersion);
             changes.add(validator.validate(
-                    !getTable().isVersioned() || statement.comparesVersions()
-                            ? rows
-                            : KeyVersions.omitStaleChanges(getTable(), rows, input::findVersion)));
+                    applied.withFirstColumns(getTable().columns().size())));
+            if (cut.findReturnedRows() instanceof ReturnedRows returned) {
+                returned.replaceRows(applied.rows());
+            }
         }));
         changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
     }

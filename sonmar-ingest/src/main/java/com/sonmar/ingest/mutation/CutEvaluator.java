@@ -34,6 +34,7 @@ public final class CutEvaluator implements AutoCloseable {
     private final @Nullable String userName;
     private final RowListEvaluator rowLists;
     private final @Nullable Supplier<PinnedCut> transactionCut;
+    private final @Nullable ReturnedRows returnedRows;
     private @Nullable Cut cut;
     private @Nullable PinnedCut pinnedCut;
 
@@ -52,6 +53,7 @@ public final class CutEvaluator implements AutoCloseable {
         this.transactionCut = transactionCut;
         timeZone = options.timeZone();
         userName = options.userName();
+        returnedRows = options.returnedRows();
         cut = transactionCut == null ? options.freshCut() : null;
     }
 
@@ -65,6 +67,24 @@ public final class CutEvaluator implements AutoCloseable {
     @Nullable
     String getUserName() {
         return userName;
+    }
+
+    public @Nullable ReturnedRows findReturnedRows() {
+        return returnedRows;
+    }
+
+    /** Evaluates the write's RETURNING clause, if it has one, on {@code rows}. */
+    void addReturnedRows(Batch rows) {
+        if (returnedRows != null) {
+            returnedRows.addRows(rows);
+        }
+    }
+
+    /** It resolves the cut only if {@code expressions} depend on it. */
+    Projection compileExpressions(List<Expression> expressions) {
+        return new Projection(
+                expressions,
+                areConstant(expressions) ? EvaluationContext.withoutCut(timeZone) : getEvaluationContext());
     }
 
     boolean isTransactionCut() {

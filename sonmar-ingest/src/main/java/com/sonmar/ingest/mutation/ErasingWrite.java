@@ -9,9 +9,10 @@ import com.sonmar.archive.erasure.RowSelection;
 import com.sonmar.archive.erasure.TimeSelection;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
-import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
@@ -27,11 +28,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** An evaluated UPDATE or DELETE of an append-only table. Its commit deletes the old rows from the archive, and logs the new ones. */
+/** An evaluated UPDATE, DELETE or MERGE of an append-only table. Its commit deletes the old rows from the archive, and logs the new ones. */
 public final class ErasingWrite implements BufferedWrite {
     private static final long MIN_MEASURED_ROW_COUNT = 1024;
 
-    private final PlanNode source;
+    private final WriteCommand command;
     private final CutEvaluator cut;
     private final WriteMemoryPool.Reservation memory;
     private final @Nullable TableEntry readEntry;
@@ -44,8 +45,8 @@ public final class ErasingWrite implements BufferedWrite {
     private long rowCount;
 
     private ErasingWrite(
-            PlanNode source, CutEvaluator cut, List<Part> earlierParts, WriteMemoryPool.Reservation memory) {
-        this.source = source;
+            WriteCommand command, CutEvaluator cut, List<Part> earlierParts, WriteMemoryPool.Reservation memory) {
+        this.command = command;
         this.cut = cut;
         this.memory = memory;
         cut.checkTableLayout();
@@ -62,15 +63,16 @@ public final class ErasingWrite implements BufferedWrite {
             List<Part> earlierParts,
             Archive archive,
             WriteMemoryPool.Reservation memory) {
-        ErasingWrite write = new ErasingWrite(StatementRows.getSource(command), cut, earlierParts, memory);
-        if (command instanceof WriteCommand.Delete
+        ErasingWrite write = new ErasingWrite(command, cut, earlierParts, memory);
+        if (command instanceof WriteCommand.Delete delete
+                && cut.findReturnedRows() == null
                 && write.readEntry instanceof TableEntry entry
-                && TimeSelector.selectRows(write.source, cut, () -> archive.loadSnapshot(entry))
+                && TimeSelector.selectRows(delete.source(), cut, () -> archive.loadSnapshot(entry))
                         instanceof TimeSelection selection) {
             write.storedRows = selection;
             write.rowCount = selection.rowCount();
         } else {
-            write.selectRows(command instanceof WriteCommand.Update);
+            write.selectRows();
         }
         return write;
     }
@@ -121,7 +123,7 @@ public final class ErasingWrite implements BufferedWrite {
     /** Returns the stored rows that it deletes. */
     RowIdentities getIdentities() {
         if (needsCut()) {
-            selectRows(false);
+            selectRows();
         }
         return (RowIdentities) storedRows;
     }
@@ -136,28 +138,44 @@ public final class ErasingWrite implements BufferedWrite {
     }
 
     /** With FROM or USING, a join can match a row several times. As in PostgreSQL, one match applies. */
-    private void selectRows(boolean updates) {
+    private void selectRows() {
         TableDefinition table = getTable();
-        int identityColumn = updates ? table.columns().size() : 0;
+        int identityColumn =
+                command instanceof WriteCommand.Delete ? 0 : table.columns().size();
         RowIdentities stored = new RowIdentities(table);
         RoaringBitmap bufferedIndexes = new RoaringBitmap();
         RowValidator validator = new RowValidator(table);
         PartBuilder builder = cut.getServices().createPartBuilder(table, memory);
         WriteMemoryPool.Reservation identityMemory = memory.createChild();
         long[] nextMeasuredCount = {MIN_MEASURED_ROW_COUNT};
-        cut.runPlan(source, batch -> {
+        boolean merges = command instanceof WriteCommand.Merge;
+        long[] insertedCount = {0};
+        cut.runPlan(StatementRows.getSource(command), batch -> {
             long[] identities = ((LongVector) batch.getColumn(identityColumn)).values();
             LongVector times = table.timeColumn() == null ? null : (LongVector) batch.getColumn(identityColumn + 1);
-            int[] newRows = IntStream.range(0, batch.rowCount())
-                    .filter(row -> OverlaidScan.isBufferedIdentity(identities[row])
-                            ? bufferedIndexes.checkedAdd(OverlaidScan.getBufferedIndex(identities[row]))
-                            : stored.addRow(
-                                    identities[row],
-                                    times == null || times.isNull(row) ? Long.MIN_VALUE : times.values()[row]))
-                    .toArray();
-            if (updates && newRows.length > 0) {
-                Batch rows = new Batch(batch.columns().subList(0, identityColumn), batch.rowCount());
-                builder.add(validator.validate(new InputRows(rows.select(newRows, newRows.length), null)));
+            Batch changes = RowReference.filterRows(batch, row -> {
+                if (merges && MergeAction.getAction(batch, row) == MergeAction.INSERT) {
+                    insertedCount[0]++;
+                    return true;
+                }
+                boolean isFirstMatch = OverlaidScan.isBufferedIdentity(identities[row])
+                        ? bufferedIndexes.checkedAdd(OverlaidScan.getBufferedIndex(identities[row]))
+                        : stored.addRow(
+                                identities[row],
+                                times == null || times.isNull(row) ? Long.MIN_VALUE : times.values()[row]);
+                if (merges && !isFirstMatch) {
+                    throw KeyedMerge.createRepeatedRowError(table);
+                }
+                return isFirstMatch;
+            });
+            Batch newRows = merges
+                    ? RowReference.filterRows(changes, row -> MergeAction.getAction(changes, row) != MergeAction.DELETE)
+                    : changes;
+            if (identityColumn > 0 && newRows.rowCount() > 0) {
+                builder.add(validator.validate(new InputRows(newRows, null).withFirstColumns(identityColumn)));
+            }
+            if (cut.findReturnedRows() != null) {
+                cut.addReturnedRows(omitLocation(changes, identityColumn));
             }
             if (stored.getRowCount() >= nextMeasuredCount[0]) {
                 nextMeasuredCount[0] = 2 * stored.getRowCount();
@@ -166,9 +184,18 @@ public final class ErasingWrite implements BufferedWrite {
             }
         });
         storedRows = stored;
-        rowCount = stored.getRowCount() + bufferedIndexes.getLongCardinality();
+        rowCount = stored.getRowCount() + bufferedIndexes.getLongCardinality() + insertedCount[0];
         parts = Stream.concat(omitRows(parts, bufferedIndexes).stream(), builder.finish().stream())
                 .toList();
+    }
+
+    /** Returns the new rows, which a DELETE has as NULLs, and then the outputs for RETURNING. */
+    private Batch omitLocation(Batch changes, int identityColumn) {
+        List<Vector> columns = new ArrayList<>(changes.columns());
+        columns.subList(identityColumn, identityColumn + (getTable().timeColumn() == null ? 1 : 2))
+                .clear();
+        Batch rows = new Batch(columns, changes.rowCount());
+        return identityColumn == 0 ? UpdateOrDelete.expandKeys(getTable(), rows) : rows;
     }
 
     /** Returns {@code parts} without the rows that have {@code indexes} among all of theirs. */

@@ -16,7 +16,6 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.functions.format.TextFormat;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
@@ -31,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** {@code INSERT ... ON CONFLICT} on a keyed table. After a conflict it rereads only its keys, also where its source scans the table. */
@@ -69,13 +67,9 @@ public final class InsertOnConflict implements KeyedStatement {
     }
 
     static SonmarException toRepeatedKeyError(TableDefinition table, RowReference row) {
-        TextFormat format = new TextFormat("UTC");
-        String key = table.primaryKey().stream()
-                .map(column -> table.columns().get(column).name() + " = "
-                        + format.format(table.getColumnType(column), row.batch().getColumn(column), row.row()))
-                .collect(Collectors.joining(", "));
         return SqlState.CARDINALITY_VIOLATION.toException(
-                "ON CONFLICT DO UPDATE command cannot affect row a second time: key (%s) is repeated", key);
+                "ON CONFLICT DO UPDATE command cannot affect row a second time: key (%s) is repeated",
+                RowKey.of(table, row.batch(), row.row()).formatValues(table));
     }
 
     @Override

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A write whose rows depend on the current rows of their keys: UPDATE, DELETE or ON CONFLICT. */
+/** A write whose rows depend on the current rows of their keys: UPDATE, DELETE, MERGE or ON CONFLICT. Its changes may end with columns for {@link ReturnedRows}. */
 public interface KeyedStatement {
     /** The row of each key before a statement, or null if the key has none. */
     interface InputLookup extends Function<RowKey, @Nullable RowReference> {

@@ -3,6 +3,7 @@ package com.sonmar.ingest.mutation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.schema.TableDefinition;
@@ -12,11 +13,13 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TextFormat;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The boxed values of a primary key. */
@@ -31,6 +34,15 @@ record RowKey(List<Object> values) {
                         .map(rows::getColumn)
                         .mapToLong(column -> column instanceof BinaryVector ? column.getFlatSizeInBytes() : 0)
                         .sum();
+    }
+
+    String formatValues(TableDefinition table) {
+        TextFormat format = new TextFormat("UTC");
+        return Streams.zip(
+                        table.primaryKey().stream().map(table.columns()::get),
+                        values.stream(),
+                        (column, value) -> column.name() + " = " + format.format(new Value(column.type(), value)))
+                .collect(Collectors.joining(", "));
     }
 
     long getStringBytes() {

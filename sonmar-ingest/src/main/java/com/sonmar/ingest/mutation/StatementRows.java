@@ -37,6 +37,7 @@ public final class StatementRows {
             case WriteCommand.Insert insert -> insert.source();
             case WriteCommand.Update update -> update.source();
             case WriteCommand.Delete delete -> delete.source();
+            case WriteCommand.Merge merge -> merge.source();
             case WriteCommand.Load _, WriteCommand.Rows _ ->
                 throw new IllegalArgumentException("the command has no plan");
         };
@@ -49,13 +50,7 @@ public final class StatementRows {
                 && CutEvaluator.isConstant(insert.source())) {
             return command;
         }
-        Supplier<List<Expression>> nonce = Suppliers.memoize(() -> {
-            UUID bits = UUID.randomUUID();
-            return List.of(
-                    new Expression.Constant(Value.ofBigint(bits.getMostSignificantBits())),
-                    new Expression.Constant(Value.ofBigint(bits.getLeastSignificantBits())));
-        });
-        UnaryOperator<Expression> binder = expression -> RandomCalls.bindArguments(expression, nonce);
+        UnaryOperator<Expression> binder = createNonceBinder();
         PlanNode source = Plans.rewriteExpressions(getSource(command), binder);
         return switch (command) {
             case WriteCommand.Insert insert ->
@@ -65,15 +60,23 @@ public final class StatementRows {
                         insert.onConflict() instanceof ConflictAction.DoUpdate update
                                 ? update.rewriteExpressions(binder)
                                 : insert.onConflict());
-            case WriteCommand.Update update -> new WriteCommand.Update(update.table(), source);
-            default -> new WriteCommand.Delete(command.table(), source);
+            default -> withSource(command, source);
         };
+    }
+
+    static UnaryOperator<Expression> createNonceBinder() {
+        Supplier<List<Expression>> nonce = Suppliers.memoize(() -> {
+            UUID bits = UUID.randomUUID();
+            return List.of(
+                    new Expression.Constant(Value.ofBigint(bits.getMostSignificantBits())),
+                    new Expression.Constant(Value.ofBigint(bits.getLeastSignificantBits())));
+        });
+        return expression -> RandomCalls.bindArguments(expression, nonce);
     }
 
     /** Replaces each scan of {@code command}, except for that of an UPDATE's or DELETE's target. */
     public static WriteCommand replaceSourceScans(WriteCommand command, Function<PlanNode.Scan, PlanNode> replacer) {
-        return withSource(
-                command, replaceScans(getSource(command), !(command instanceof WriteCommand.Insert), replacer));
+        return withSource(command, replaceScans(getSource(command), command.startsWithTargetScan(), replacer));
     }
 
     /** Replaces the scan of an UPDATE's or DELETE's target. */
@@ -93,6 +96,8 @@ public final class StatementRows {
         return switch (command) {
             case WriteCommand.Insert insert -> new WriteCommand.Insert(insert.table(), source, insert.onConflict());
             case WriteCommand.Update update -> new WriteCommand.Update(update.table(), source);
+            case WriteCommand.Merge merge ->
+                new WriteCommand.Merge(merge.table(), source, merge.actions(), merge.matchesByKey());
             default -> new WriteCommand.Delete(command.table(), source);
         };
     }
@@ -113,6 +118,9 @@ public final class StatementRows {
      */
     public static @Nullable KeyedStatement createKeyedStatement(
             WriteCommand command, boolean checksUpserts, WriteMemoryPool.Reservation memory) {
+        if (command instanceof WriteCommand.Merge merge) {
+            return new KeyedMerge(merge, memory);
+        }
         if (!(command instanceof WriteCommand.Insert(TableDefinition table, PlanNode source, ConflictAction action))) {
             return new UpdateOrDelete(command, getSource(command), memory);
         }
@@ -148,6 +156,7 @@ public final class StatementRows {
                     }
                 }
             }
+            cut.addReturnedRows(rows.rows());
             output.accept(rows);
         });
         keyMemory.releaseAll();

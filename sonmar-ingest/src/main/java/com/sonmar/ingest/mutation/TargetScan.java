@@ -52,9 +52,7 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
 
     /** Returns whether {@code command} is an UPDATE or DELETE that reads hidden columns, and may select a row of {@code buffered}. */
     public static boolean readsBufferedHiddenColumns(WriteCommand command, BufferedRows buffered, CutEvaluator cut) {
-        if (!buffered.hasWrites()
-                || !command.table().isKeyed()
-                || !(command instanceof WriteCommand.Update || command instanceof WriteCommand.Delete)) {
+        if (!buffered.hasWrites() || !command.table().isKeyed() || !command.startsWithTargetScan()) {
             return false;
         }
         TargetScan target = findScan(StatementRows.getSource(command));

@@ -152,7 +152,7 @@ final class UpdateOrDelete implements KeyedStatement {
         return new InputRows(rows, deleteFlags);
     }
 
-    /** The other columns of one type share a vector, so that the result's memory does not grow with the table's width. */
+    /** The other columns of one type share a vector, so that the result's memory does not grow with the table's width. Columns after the key stay last. */
     static Batch expandKeys(TableDefinition table, Batch keys) {
         Map<DataType, Vector> nullsByType = new HashMap<>();
         List<Vector> columns = new ArrayList<>();
@@ -165,6 +165,8 @@ final class UpdateOrDelete implements KeyedStatement {
                                     table.getColumnType(column),
                                     type -> VectorBuilder.repeat(Value.ofNull(type), keys.rowCount())));
         }
+        columns.addAll(
+                keys.columns().subList(table.primaryKey().size(), keys.columns().size()));
         return new Batch(columns, keys.rowCount());
     }
 }

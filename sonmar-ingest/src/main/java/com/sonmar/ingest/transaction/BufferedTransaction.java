@@ -9,6 +9,7 @@ import com.sonmar.archive.erasure.ErasureConflictException;
 import com.sonmar.archive.erasure.ErasureRequest;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -24,6 +25,7 @@ import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
 import com.sonmar.ingest.mutation.ErasingWrite;
 import com.sonmar.ingest.mutation.PendingTables;
+import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.ingest.mutation.RowListEvaluator;
 import com.sonmar.ingest.mutation.RowLoad;
 import com.sonmar.ingest.mutation.StatementCombiner;
@@ -105,7 +107,8 @@ final class BufferedTransaction implements WriteTransaction {
                         case WriteCommand.Rows rows -> addValidatedRows(rows, cut);
                         case WriteCommand.Load _ -> addConstantRows(command, options, key, cut);
                         case WriteCommand.Insert insert
-                        when CutEvaluator.isConstant(insert.source())
+                        when options.returnedRows() == null
+                                && CutEvaluator.isConstant(insert.source())
                                 && StatementRows.createKeyedStatement(insert, forbidsReplay, buffer.getMemory())
                                         == null -> addConstantRows(command, options, key, cut);
                         default -> addStatement(command, options, key, cut);
@@ -265,7 +268,7 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private static boolean isErasure(WriteCommand command) {
-        return !command.loadsRows() && !command.table().isKeyed();
+        return command.changesRows() && !command.table().isKeyed();
     }
 
     @Override
@@ -353,6 +356,7 @@ final class BufferedTransaction implements WriteTransaction {
         LegacyWrite legacy = key == null ? null : LegacyWrite.findWrite(context.getLog(), key);
         if (legacy != null
                 && legacy.hasConstantRows()
+                && options.returnedRows() == null
                 && command instanceof WriteCommand.Insert insert
                 && !command.readsTargetRows()
                 && CutEvaluator.isRowList(insert.source())) {
@@ -363,6 +367,11 @@ final class BufferedTransaction implements WriteTransaction {
                 legacy == null ? OptionalLong.empty() : legacy.findStatementRowCount(statementDigest, command, options);
         OptionalLong recordedCount =
                 legacyCount.isPresent() ? legacyCount : history.findRecordedRowCount(stepCount, digest);
+        if (recordedCount.isPresent() && options.returnedRows() != null) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "the first attempt with this idempotency key was applied to %d rows, and this one has written nothing; the result of RETURNING is not recorded",
+                    recordedCount.getAsLong());
+        }
         // After a repeated DELETE, the statement's keys tell whether its rows are still there.
         if (recordedCount.isPresent() && (key == null || !history.hasRepeatedDelete(key))) {
             cut.getCut();
@@ -376,6 +385,9 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private long evaluateStatement(WriteCommand command, CutEvaluator cut) {
+        if (cut.findReturnedRows() instanceof ReturnedRows returned) {
+            returned.startEvaluation(cut, buffer.getMemory());
+        }
         WriteCommand overlaid = StatementRows.replaceSourceScans(
                 StatementRows.bindNonce(command), scan -> buffer.overlayScan(scan, stepCount, cut));
         if (isErasure(command)) {

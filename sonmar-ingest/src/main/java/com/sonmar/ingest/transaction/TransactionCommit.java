@@ -74,7 +74,8 @@ record TransactionCommit(
                         rows,
                         buffer.getPendingTables(),
                         new ReplayLimits(
-                                reportedEndIndex, isReplayForbidden ? Integer.MAX_VALUE : rows.getObservedEndIndex()),
+                                reportedEndIndex,
+                                isReplayForbidden ? Integer.MAX_VALUE : rows.getObservedEndIndex(reportedEndIndex)),
                         replayMemory))
                 .toList();
     }
@@ -98,7 +99,7 @@ record TransactionCommit(
                         && terms.isEmpty()
                         && buffer.getTables().stream().findFirst().orElse(null) instanceof BufferedRows rows
                         && rows.hasWrites()
-                        && rows.getObservedEndIndex() == 0
+                        && rows.getObservedEndIndex(0) == 0
                         && rows.getWrites().firstEntry().getValue() instanceof ConditionalWrite write
                         && StatementCombiner.acceptsWrite(write)
                 ? write

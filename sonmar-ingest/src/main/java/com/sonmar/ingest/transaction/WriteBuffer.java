@@ -133,10 +133,12 @@ final class WriteBuffer {
         return write;
     }
 
-    /** Evaluates an UPDATE or DELETE of an append-only table, whose scans apart from the target's see the buffered rows. */
+    /** Evaluates an UPDATE, DELETE or MERGE of an append-only table, whose scans apart from the target's see the buffered rows. */
     ErasingWrite addErasingStatement(int stepIndex, WriteCommand overlaid, CutEvaluator cut, Archive archive) {
         openWrite = null;
-        WriteCommand command = StatementRows.replaceTargetScan(overlaid, scan -> overlayScan(scan, stepIndex, cut));
+        WriteCommand command = overlaid.startsWithTargetScan()
+                ? StatementRows.replaceTargetScan(overlaid, scan -> overlayScan(scan, stepIndex, cut))
+                : overlaid;
         BufferedRows rows = getRows(command.table());
         ErasingWrite write = ErasingWrite.evaluateStatement(command, cut, rows.listParts(), archive, memory);
         rows.addWrite(stepIndex, write);

@@ -58,7 +58,7 @@ class ConflictReplayTest extends WriteFixture {
     void readsAtTheSessionsCutUntilAConflict() {
         gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
         WriteOptions options = new WriteOptions(
-                "UTC", null, null, null, null, null, cluster.resolveFreshCut().getCut());
+                "UTC", null, null, null, null, null, cluster.resolveFreshCut().getCut(), null);
         cluster.calls.clear();
 
         gateway.execute(createIncrement(Expressions.TRUE), options);

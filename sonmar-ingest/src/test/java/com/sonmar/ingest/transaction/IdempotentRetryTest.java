@@ -254,6 +254,7 @@ class IdempotentRetryTest extends WriteFixture {
                 null,
                 new WriteOptions.PrecedingDelete(digestText("delete"), executionId),
                 null,
+                null,
                 null);
     }
 

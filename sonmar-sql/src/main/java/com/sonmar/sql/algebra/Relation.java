@@ -185,7 +185,7 @@ public final class Relation {
     }
 
     /** Joins and scan bounds compare bytes, which differ for equal {@code jsonb} values such as 1.0 and 1.00. */
-    private static Expression compareJsonbKeys(Expression node) {
+    public static Expression compareJsonbKeys(Expression node) {
         boolean isComparison = node instanceof Expression.In
                 || (node instanceof Expression.Call call
                         && (ComparisonOperator.find(call) != null

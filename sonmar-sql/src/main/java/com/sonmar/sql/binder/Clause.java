@@ -16,6 +16,8 @@ enum Clause {
     LIMIT("LIMIT and OFFSET"),
     FUNCTION_TABLE("functions in FROM"),
     ON_CONFLICT("ON CONFLICT"),
+    RETURNING("RETURNING"),
+    MERGE("MERGE WHEN conditions"),
     CALL("CALL arguments"),
     DEFAULT("DEFAULT expressions");
 
@@ -40,7 +42,7 @@ enum Clause {
 
     /** Returns whether the expression is evaluated on a relation, to which a subquery can be joined. */
     boolean hasRowSource() {
-        return this != WINDOW_FRAME && this != ON_CONFLICT && this != CALL && this != DEFAULT;
+        return this != WINDOW_FRAME && this != ON_CONFLICT && this != RETURNING && this != CALL && this != DEFAULT;
     }
 
     String getDescription() {

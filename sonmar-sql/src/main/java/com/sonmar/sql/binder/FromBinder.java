@@ -250,6 +250,11 @@ final class FromBinder {
         Correlation correlation = new Correlation(context, left.scope(), Clause.FUNCTION_TABLE);
         Source right = bindRightSide(join.right(), lateral, correlation);
         context.leaveNesting();
+        return joinSources(join, left, right, correlation);
+    }
+
+    /** {@code left} and {@code right} are the bound sides of {@code join}. {@code correlation} has the right side's uses of the left row. */
+    Source joinSources(JoinedTable join, Source left, Source right, Correlation correlation) {
         Scope rightScope = right.scope().shift(left.relation().getColumnCount());
         if (join.natural() || !join.usingColumns().isEmpty()) {
             return bindUsing(join, left, right, rightScope, correlation);

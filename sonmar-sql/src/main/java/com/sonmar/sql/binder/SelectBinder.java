@@ -8,13 +8,13 @@ import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
-import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryBody.Select;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -163,24 +163,9 @@ final class SelectBinder {
     }
 
     private void bindItem(SelectItem item) {
-        if (item.expression() instanceof Star star) {
-            for (Scope.Field field : from.scope().expandStar(star)) {
-                list.names().add(field.name());
-                list.expressions().add(field.value());
-                outputNodes.add(star);
-            }
-        } else {
-            Expression expression = binder.bind(item.expression());
-            list.names()
-                    .add(
-                            item.alias() != null
-                                    ? item.alias()
-                                    : ColumnLabels.getLabel(item.expression(), expression, placeholders));
-            list.expressions().add(expression);
-            outputNodes.add(item.expression());
-        }
+        list.addItem(item, binder, from.scope(), placeholders);
+        outputNodes.addAll(Collections.nCopies(list.names().size() - outputNodes.size(), item.expression()));
         context.getNamedRelations().recordUse(uses -> uses.addItem(item, from.scope(), list));
-        QueryBinder.checkColumnCount(list.names().size());
     }
 
     /** In ORDER BY, a label hides an input column of the same name, unless COLLATE follows. */

@@ -6,12 +6,31 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
 
 /** The output columns of a query, which GROUP BY and ORDER BY may refer to by label or position. */
 record SelectList(List<String> names, List<Expression> expressions) {
     static final int NOT_FOUND = -1;
+
+    /** Appends the columns of {@code item}, whose names are those of {@code scope}. */
+    void addItem(QueryBody.SelectItem item, ExpressionBinder binder, Scope scope, Placeholders placeholders) {
+        if (item.expression() instanceof ExpressionNode.Star star) {
+            for (Scope.Field field : scope.expandStar(star)) {
+                names.add(field.name());
+                expressions.add(field.value());
+            }
+        } else {
+            Expression expression = binder.bind(item.expression());
+            names.add(
+                    item.alias() != null
+                            ? item.alias()
+                            : ColumnLabels.getLabel(item.expression(), expression, placeholders));
+            expressions.add(expression);
+        }
+        QueryBinder.checkColumnCount(names.size());
+    }
 
     /** Returns the index of the column that a bare name or an integer refers to; {@link #NOT_FOUND} for other nodes. */
     int findIndex(String clause, ExpressionNode node) {

@@ -15,6 +15,7 @@ import com.sonmar.sql.statement.BoundStatement.OutputColumn;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.CallNode;
@@ -87,12 +88,9 @@ public final class StatementBinder {
             case StatementNode.UnparsedQuery(String text) ->
                 bindStatement(((DataStatement) SqlParser.parse(text).getFirst()).syntax());
             case QueryNode query -> bindQuery(query);
-            case InsertNode insert ->
-                new WriteBinder(context, insert.commonTables(), insert.table()).bindInsert(insert);
-            case UpdateNode update ->
-                new WriteBinder(context, update.commonTables(), update.table()).bindUpdate(update);
-            case DeleteNode delete ->
-                new WriteBinder(context, delete.commonTables(), delete.table()).bindDelete(delete);
+            case InsertNode _, UpdateNode _, DeleteNode _ -> bindWrite(syntax, List.of());
+            case StatementNode.ReturningNode returning -> bindWrite(returning.write(), returning.items());
+            case StatementNode.MergeNode merge -> new MergeBinder(context, merge).bindMerge();
             case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
             case CopyToNode copy ->
                 new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
@@ -110,6 +108,21 @@ public final class StatementBinder {
                         query.cutHint());
             }
             case CallNode call -> bindCall(call.call());
+        };
+    }
+
+    private BoundStatement bindWrite(StatementNode write, List<QueryBody.SelectItem> returnedItems) {
+        ReturningBinder returning = new ReturningBinder(context, returnedItems);
+        return switch (write) {
+            case InsertNode insert ->
+                new WriteBinder(context, insert.commonTables(), insert.table()).bindInsert(insert, returning);
+            case UpdateNode update ->
+                new WriteBinder(context, update.commonTables(), update.table()).bindUpdate(update, returning);
+            case DeleteNode delete ->
+                new WriteBinder(context, delete.commonTables(), delete.table()).bindDelete(delete, returning);
+            default ->
+                throw new IllegalArgumentException(
+                        "not a write: " + write.getClass().getSimpleName());
         };
     }
 

@@ -6,6 +6,7 @@ import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -35,12 +36,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a statement that writes to one table. */
 final class WriteBinder {
     /** If a VALUES list omits more values than this, a projection adds them, so that the plan's size follows that of the text. */
     private static final long MAX_STORED_NULL_COUNT = 1 << 16;
+
+    private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final Set<TypeKind> TEXT_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR);
 
     private final Environment environment;
     private final BindContext context;
@@ -52,6 +57,14 @@ final class WriteBinder {
         this.reference = reference;
         environment = Environment.of(context).withCommonTables(commonTables);
         table = context.getTable(reference);
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    Environment getEnvironment() {
+        return environment;
     }
 
     BoundStatement bindCopy(CopyFromNode copy) {
@@ -66,12 +79,12 @@ final class WriteBinder {
         return new BoundStatement.CopyFrom(table, columns, CopyOptionsBinder.bind(copy.options()));
     }
 
-    BoundStatement bindInsert(InsertNode insert) {
+    BoundStatement bindInsert(InsertNode insert, ReturningBinder returning) {
         List<Integer> columns = resolveColumns(insert.columns());
         QueryNode source = insert.source();
         PlanNode plan;
         if (source.body() instanceof QueryBody.ValuesList values && !source.hasOrderOrLimit()) {
-            checkValueCount(insert, values.rows().getFirst().size(), columns.size());
+            checkValueCount(insert.columns(), values.rows().getFirst().size(), columns.size());
             plan = bindValues(environment.withCommonTables(source.commonTables()), values, columns);
             List<Integer> defaultedColumns = listDefaultedColumns(
                     columns.subList(0, values.rows().getFirst().size()));
@@ -82,7 +95,7 @@ final class WriteBinder {
             }
         } else {
             BoundQuery query = new QueryBinder(environment).bind(source);
-            checkValueCount(insert, query.outputs().size(), columns.size());
+            checkValueCount(insert.columns(), query.outputs().size(), columns.size());
             List<Expression> row = createNullRow();
             for (int index = 0; index < query.outputs().size(); index++) {
                 assign(row, columns.get(index), query.outputs().get(index), reference.offset());
@@ -95,34 +108,62 @@ final class WriteBinder {
                     .toPlan();
         }
         OnConflict onConflict = insert.onConflict() == null ? null : bindConflictClause(insert.onConflict());
+        if (returning.hasItems()) {
+            returning.bindItems(table, scanTarget(), true);
+        }
         return new BoundStatement.Insert(
-                table, plan, onConflict, context.getParameters().build());
+                table,
+                plan,
+                onConflict,
+                returning.findResult(),
+                context.getParameters().build());
     }
 
-    BoundStatement bindUpdate(UpdateNode update) {
+    BoundStatement bindUpdate(UpdateNode update, ReturningBinder returning) {
         FromBinder.Source target = scanTarget();
         FromBinder.Source scan = new FromBinder(environment).appendItems(target, update.from());
         RowSource rows = filterRows(scan, update.where());
         ExpressionBinder binder = new ExpressionBinder(environment, scan.scope(), Clause.UPDATE);
-        List<Expression> newRow = new ArrayList<>(rows.resolveAll(bindAssignments(binder, update.assignments())));
+        List<Expression> newRow =
+                new ArrayList<>(rows.resolveAll(bindAssignments(binder, update.assignments(), Map.of())));
         if (!table.isKeyed()) {
             newRow.addAll(listRowLocation(target));
         }
+        newRow.addAll(returning.bindItems(table, scan, true));
         return new BoundStatement.Update(
                 table,
                 rows.getRelation().project(newRow).toPlan(),
+                returning.findResult(),
                 context.getParameters().build());
     }
 
-    BoundStatement bindDelete(DeleteNode delete) {
+    BoundStatement bindDelete(DeleteNode delete, ReturningBinder returning) {
         FromBinder.Source target = scanTarget();
-        Relation rows = filterRows(new FromBinder(environment).appendItems(target, delete.using()), delete.where())
-                .getRelation();
-        List<Expression> key = table.isKeyed()
-                ? table.primaryKey().stream().map(rows.getColumns()::get).toList()
-                : listRowLocation(target);
+        FromBinder.Source scan = new FromBinder(environment).appendItems(target, delete.using());
+        Relation rows = filterRows(scan, delete.where()).getRelation();
+        List<Expression> outputs = new ArrayList<>(
+                table.isKeyed()
+                        ? table.primaryKey().stream()
+                                .map(rows.getColumns()::get)
+                                .toList()
+                        : listRowLocation(target));
+        outputs.addAll(returning.bindItems(table, scan, false));
         return new BoundStatement.Delete(
-                table, rows.project(key).toPlan(), context.getParameters().build());
+                table,
+                rows.project(outputs).toPlan(),
+                returning.findResult(),
+                context.getParameters().build());
+    }
+
+    /** Returns the whole row that has {@code values} in the columns {@code columnNames}, and defaults in the others. */
+    List<Expression> bindNewRow(ExpressionBinder binder, List<Identifier> columnNames, List<ExpressionNode> values) {
+        List<Integer> columns = resolveColumns(columnNames);
+        checkValueCount(columnNames, values.size(), columns.size());
+        List<Expression> row = createNullRow();
+        for (int index = 0; index < values.size(); index++) {
+            bindAssignedValue(binder, row, columns.get(index), values.get(index));
+        }
+        return addDefaults(row, listDefaultedColumns(columns.subList(0, values.size())));
     }
 
     /** Each value is converted to its column's type directly, and constant rows skip the optimizer. */
@@ -160,9 +201,8 @@ final class WriteBinder {
         return new PlanNode.Project(plan, row);
     }
 
-    private void checkValueCount(InsertNode insert, int valueCount, int columnCount) {
-        if (valueCount > columnCount
-                || (valueCount < columnCount && !insert.columns().isEmpty())) {
+    private void checkValueCount(List<Identifier> columnNames, int valueCount, int columnCount) {
+        if (valueCount > columnCount || (valueCount < columnCount && !columnNames.isEmpty())) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
                     reference.offset(),
@@ -194,7 +234,7 @@ final class WriteBinder {
                         columns)
                 .concatenate(Scope.of("excluded", names, columns).shift(columns.size()));
         ExpressionBinder binder = new ExpressionBinder(environment, scope, Clause.ON_CONFLICT);
-        List<Expression> newRow = bindAssignments(binder, clause.assignments());
+        List<Expression> newRow = bindAssignments(binder, clause.assignments(), Map.of());
         List<Expression> key = table.primaryKey().stream().map(columns::get).toList();
         return new OnConflict.DoUpdate(
                 VolatileCallBinder.bindExpression(binder.bindCondition("WHERE", clause.where()), key),
@@ -202,13 +242,13 @@ final class WriteBinder {
     }
 
     /** The result starts with the table's columns. */
-    private FromBinder.Source scanTarget() {
+    FromBinder.Source scanTarget() {
         return new FromBinder(environment)
                 .bindScan(table, reference.alias(), table.isKeyed() ? List.of() : List.of(HiddenColumn.ROW_IDENTITY));
     }
 
     /** Returns what locates a row of a table without a primary key: its identity, and its time if the table has a time column. */
-    private List<Expression> listRowLocation(FromBinder.Source target) {
+    List<Expression> listRowLocation(FromBinder.Source target) {
         List<Expression> columns = target.relation().getColumns();
         return table.timeColumn() instanceof Integer timeColumn
                 ? List.of(columns.getLast(), columns.get(timeColumn))
@@ -221,8 +261,20 @@ final class WriteBinder {
         return rows;
     }
 
-    /** Returns the whole new row, over an input that starts with the old row. */
-    private List<Expression> bindAssignments(ExpressionBinder binder, List<Assignment> assignments) {
+    /** Returns {@code value} without a conversion that keeps unequal values unequal. */
+    static Expression removeCast(Expression value) {
+        return value instanceof Expression.Cast cast
+                        && cast.context() != Expression.CastContext.EXPLICIT
+                        && Stream.of(INTEGER_KINDS, TEXT_KINDS)
+                                .anyMatch(kinds -> kinds.contains(cast.type().kind())
+                                        && kinds.contains(cast.operand().type().kind()))
+                ? cast.operand()
+                : value;
+    }
+
+    /** Returns the whole new row, over an input that starts with the old row. {@code equalValues} has, by column, a value that equals the old one. */
+    List<Expression> bindAssignments(
+            ExpressionBinder binder, List<Assignment> assignments, Map<Integer, Expression> equalValues) {
         List<Expression> oldRow = Relation.referenceColumns(table.getColumnTypes());
         List<Expression> excludedRow = Scope.shiftAll(oldRow, oldRow.size());
         List<Expression> row = new ArrayList<>(oldRow);
@@ -239,10 +291,14 @@ final class WriteBinder {
             }
             bindAssignedValue(binder, row, column, assignment.value());
             boolean isUnchanged = row.get(column).equals(oldRow.get(column))
+                    || removeCast(row.get(column)).equals(equalValues.get(column))
                     || (binder.getClause() == Clause.ON_CONFLICT
                             && row.get(column).equals(excludedRow.get(column)));
             if (table.primaryKey().contains(column) && !isUnchanged) {
                 throw SqlException.forUnsupported(name.offset(), "changing primary key column \"" + name.name() + "\"");
+            }
+            if (table.primaryKey().contains(column) && equalValues.containsKey(column)) {
+                row.set(column, oldRow.get(column));
             }
         }
         return List.copyOf(row);
@@ -282,7 +338,7 @@ final class WriteBinder {
                 context.getCoercions().coerceToColumn(value, table.columns().get(column), offset));
     }
 
-    private List<Expression> createNullRow() {
+    List<Expression> createNullRow() {
         List<Expression> row = new ArrayList<>();
         table.columns().forEach(column -> row.add(new Constant(Value.ofNull(column.type()))));
         return row;

@@ -39,9 +39,9 @@ final class QueryParser {
     private static final int MAX_SET_OPERAND_COUNT = 2500;
     static final String DATABASE_NAME = "sonmar";
     static final Set<String> SELECT_LIST_ENDS =
-            Keywords.toSet("from where group having order limit offset fetch union intersect except");
+            Keywords.toSet("from where group having order limit offset fetch union intersect except returning");
     private static final Set<String> JOIN_STARTS = Keywords.toSet("join inner left right full cross natural");
-    private static final Set<String> WRITE_STARTS = Set.of("insert", "update", "delete");
+    static final Set<String> WRITE_STARTS = Set.of("insert", "update", "delete", "merge");
 
     private final TokenStream tokens;
     private final ShapeBuilder shape;
@@ -276,7 +276,7 @@ final class QueryParser {
         return new ValuesList(offset, rows);
     }
 
-    private SelectItem parseSelectItem() {
+    SelectItem parseSelectItem() {
         int offset = tokens.getOffset();
         boolean isStar = tokens.accept("*");
         ExpressionNode expression = isStar ? new Star(offset, null) : expressions.parseExpression();
@@ -291,7 +291,7 @@ final class QueryParser {
                 new QueryBody.ItemSpan(tokens.getText(), offset, expressionEnd, tokens.getConsumedEnd()));
     }
 
-    private FromItem parseFromItem() {
+    FromItem parseFromItem() {
         return parseJoins(parseFromPrimary());
     }
 

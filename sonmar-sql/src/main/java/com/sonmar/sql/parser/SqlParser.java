@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlParser {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
             alter checkpoint cluster comment do grant import listen
-            load lock merge notify reassign reindex revoke security""");
+            load lock notify reassign reindex revoke security""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function global group index language local materialized operator or owned policy procedure publication
@@ -190,7 +190,7 @@ public final class SqlParser {
         List<DataType> types =
                 tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
         tokens.expect("as");
-        if (!tokens.isAtQuery() && !tokens.peek().isKeywordIn(Set.of("insert", "update", "delete"))) {
+        if (!tokens.isAtQuery() && !tokens.peek().isKeywordIn(QueryParser.WRITE_STARTS)) {
             throw tokens.createSyntaxError();
         }
         return new Command.Prepare(
@@ -241,12 +241,26 @@ public final class SqlParser {
         List<QueryNode.CommonTable> commonTables = queries.parseCommonTables();
         if (tokens.accept("insert")) {
             shape.disable();
-            return writes.parseInsert(commonTables);
+            return parseReturning(writes.parseInsert(commonTables), queries, shape);
         }
         if (tokens.accept("update")) {
-            return writes.parseUpdate(commonTables);
+            return parseReturning(writes.parseUpdate(commonTables), queries, shape);
         }
-        return tokens.accept("delete") ? writes.parseDelete(commonTables) : queries.parseQuery(commonTables);
+        if (tokens.accept("merge")) {
+            shape.disable();
+            return writes.parseMerge(commonTables);
+        }
+        return tokens.accept("delete")
+                ? parseReturning(writes.parseDelete(commonTables), queries, shape)
+                : queries.parseQuery(commonTables);
+    }
+
+    private StatementNode parseReturning(StatementNode write, QueryParser queries, ShapeBuilder shape) {
+        if (!tokens.accept("returning")) {
+            return write;
+        }
+        shape.disable();
+        return new StatementNode.ReturningNode(write, tokens.parseClauseList(queries::parseSelectItem));
     }
 
     private void refuseUnsupportedStatement() {
@@ -268,6 +282,8 @@ public final class SqlParser {
             case InsertNode _ -> Kind.INSERT;
             case UpdateNode _ -> Kind.UPDATE;
             case DeleteNode _ -> Kind.DELETE;
+            case StatementNode.MergeNode _ -> Kind.MERGE;
+            case StatementNode.ReturningNode returning -> getKind(returning.write());
             case CopyFromNode _ -> Kind.COPY_FROM;
             case CopyToNode _ -> Kind.COPY_TO;
             case CreateTableNode _, StatementNode.CreateTableAsNode _ -> Kind.CREATE_TABLE;

@@ -1,9 +1,12 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.sql.syntax.Alias;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryBody;
@@ -17,15 +20,18 @@ import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
 import com.sonmar.sql.syntax.StatementNode.CopyToNode;
 import com.sonmar.sql.syntax.StatementNode.DeleteNode;
 import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.MergeClause;
+import com.sonmar.sql.syntax.StatementNode.MergeNode;
 import com.sonmar.sql.syntax.StatementNode.Option;
 import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Parses INSERT, UPDATE, DELETE and COPY after their first keyword. */
+/** Parses INSERT, UPDATE, DELETE, MERGE and COPY after their first keyword. */
 final class WriteParser {
     private static final Set<String> LEGACY_COPY_OPTIONS = Set.of("delimiter", "null", "quote", "escape", "encoding");
 
@@ -51,7 +57,6 @@ final class WriteParser {
                 ? QueryNode.of(new QueryBody.ValuesList(table.offset(), List.of(List.of())))
                 : queries.parseQuery(queries.parseCommonTables());
         ConflictClause onConflict = tokens.isAt("on") ? parseConflictClause() : null;
-        tokens.refuse("returning", "RETURNING");
         return new InsertNode(commonTables, table, columns, source, onConflict);
     }
 
@@ -87,13 +92,71 @@ final class WriteParser {
         return new DeleteNode(commonTables, table, queries.parseFromItems("using"), parseRowFilter());
     }
 
+    MergeNode parseMerge(List<CommonTable> commonTables) {
+        int offset = tokens.getOffset();
+        if (commonTables.stream().anyMatch(CommonTable::recursive)) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, offset, "WITH RECURSIVE is not supported for MERGE statement");
+        }
+        tokens.expect("into");
+        TableReference table = parseTarget();
+        tokens.expect("using");
+        FromItem source = queries.parseFromItem();
+        tokens.expect("on");
+        FromItem.JoinedTable join = new FromItem.JoinedTable(
+                offset, JoinType.RIGHT, table, source, expressions.parseExpression(), List.of(), false);
+        List<MergeClause> clauses = new ArrayList<>();
+        Set<Boolean> exhaustedKinds = new HashSet<>();
+        do {
+            int clauseOffset = tokens.getOffset();
+            MergeClause clause = parseMergeClause();
+            if (exhaustedKinds.contains(clause.isMatched())) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR,
+                        clauseOffset,
+                        "unreachable WHEN clause specified after unconditional WHEN clause");
+            }
+            if (clause.condition() == null) {
+                exhaustedKinds.add(clause.isMatched());
+            }
+            clauses.add(clause);
+        } while (tokens.isAt("when"));
+        tokens.refuse("returning", "RETURNING in MERGE");
+        return new MergeNode(commonTables, table, join, clauses);
+    }
+
+    private MergeClause parseMergeClause() {
+        tokens.expect("when");
+        boolean isMatched = !tokens.accept("not");
+        tokens.expect("matched");
+        tokens.refuse("by", "WHEN NOT MATCHED BY SOURCE or BY TARGET");
+        ExpressionNode condition = expressions.parseOptionalClause("and");
+        tokens.expect("then");
+        if (tokens.acceptSequence("do", "nothing")) {
+            return new MergeClause(isMatched, condition, null, List.of(), List.of(), List.of());
+        }
+        if (isMatched && tokens.accept("delete")) {
+            return new MergeClause(true, condition, MergeAction.DELETE, List.of(), List.of(), List.of());
+        }
+        if (isMatched) {
+            tokens.expect("update");
+            return new MergeClause(true, condition, MergeAction.UPDATE, parseAssignments(), List.of(), List.of());
+        }
+        tokens.expect("insert");
+        List<Identifier> columns = tokens.parseOptionalIdentifierList();
+        tokens.refuse("overriding", "OVERRIDING");
+        boolean usesDefaults = columns.isEmpty() && tokens.accept("default");
+        tokens.expect("values");
+        List<ExpressionNode> values =
+                usesDefaults ? List.of() : tokens.parseParenthesizedList(expressions::parseExpression);
+        return new MergeClause(false, condition, MergeAction.INSERT, List.of(), columns, values);
+    }
+
     private @Nullable ExpressionNode parseRowFilter() {
         if (tokens.acceptSequence("where", "current", "of")) {
             throw tokens.createUnsupportedError("WHERE CURRENT OF");
         }
-        ExpressionNode where = expressions.parseOptionalClause("where");
-        tokens.refuse("returning", "RETURNING");
-        return where;
+        return expressions.parseOptionalClause("where");
     }
 
     private TableReference parseTarget() {

@@ -2,11 +2,13 @@ package com.sonmar.sql.statement;
 
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.format.CopyOptions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with resolved names and types. Its expressions are not folded, and depend on no session or cut. */
@@ -16,12 +18,17 @@ public sealed interface BoundStatement
                 BoundStatement.Insert,
                 BoundStatement.Update,
                 BoundStatement.Delete,
+                BoundStatement.Merge,
                 BoundStatement.CreateTable,
                 BoundStatement.CopyFrom,
                 BoundStatement.CopyTo,
                 BoundStatement.Call {
     default Parameters parameters() {
         return Parameters.NONE;
+    }
+
+    default @Nullable Returning returning() {
+        return null;
     }
 
     record Query(
@@ -35,13 +42,42 @@ public sealed interface BoundStatement
             TableDefinition table,
             PlanNode source,
             @Nullable OnConflict onConflict,
-            Parameters parameters) implements BoundStatement {}
+            @Nullable Returning returning,
+            Parameters parameters)
+            implements BoundStatement {}
 
     /** {@code source} outputs the whole new rows. */
-    record Update(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
+    record Update(
+            TableDefinition table,
+            PlanNode source,
+            @Nullable Returning returning,
+            Parameters parameters) implements BoundStatement {}
 
     /** {@code source} outputs the primary key columns, in key order. */
-    record Delete(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
+    record Delete(
+            TableDefinition table,
+            PlanNode source,
+            @Nullable Returning returning,
+            Parameters parameters) implements BoundStatement {}
+
+    /**
+     * {@code source} outputs the whole new rows, or the key of a deleted one, and last the {@link MergeAction}.
+     *
+     * @param matchesByKey whether each source row can affect only the primary key that it also inserts
+     */
+    record Merge(
+            TableDefinition table,
+            PlanNode source,
+            Set<MergeAction> actions,
+            boolean matchesByKey,
+            Parameters parameters)
+            implements BoundStatement {}
+
+    /**
+     * {@code expressions} read a written row, then the outputs that an UPDATE's or DELETE's source has for them after its own, and last
+     * a bigint that numbers the rows.
+     */
+    record Returning(List<OutputColumn> columns, List<Expression> expressions) {}
 
     /** The ID of {@code table} is 0; the catalog assigns the real one. CREATE TABLE AS has a {@code query}. {@code defaults} are not bound yet. */
     record CreateTable(

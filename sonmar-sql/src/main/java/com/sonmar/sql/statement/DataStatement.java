@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unhintedRanges the offsets in the text to which {@code cutHint} does not apply; none if there is no hint
  * @param impliedHintRanges those to which it applies only because it follows the first SELECT of a UNION
  * @param parameterCount the highest {@code $n} in the text
- * @param tokens the kind and value of each token of an INSERT, UPDATE, DELETE or COPY FROM; none for a query
+ * @param tokens the kind and value of each token of an INSERT, UPDATE, DELETE, MERGE or COPY FROM; none for a query
  * @param shape null for statements whose plans are not cached
  */
 public record DataStatement(
@@ -31,6 +31,7 @@ public record DataStatement(
         INSERT,
         UPDATE,
         DELETE,
+        MERGE,
         COPY_FROM,
         COPY_TO,
         CREATE_TABLE,

@@ -1,6 +1,7 @@
 package com.sonmar.sql.syntax;
 
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ public sealed interface StatementNode
                 StatementNode.InsertNode,
                 StatementNode.UpdateNode,
                 StatementNode.DeleteNode,
+                StatementNode.MergeNode,
+                StatementNode.ReturningNode,
                 StatementNode.CreateTableNode,
                 StatementNode.CreateTableAsNode,
                 StatementNode.CopyFromNode,
@@ -41,6 +44,26 @@ public sealed interface StatementNode
             List<FromItem> using,
             @Nullable ExpressionNode where)
             implements StatementNode {}
+
+    /** The left side of {@code join} is {@code table}, and every row of its right side is kept. */
+    record MergeNode(
+            List<QueryNode.CommonTable> commonTables,
+            TableReference table,
+            FromItem.JoinedTable join,
+            List<MergeClause> clauses)
+            implements StatementNode {}
+
+    /** One WHEN clause. {@code action} is null for DO NOTHING. An UPDATE has {@code assignments}; an INSERT has {@code columns} and {@code values}. */
+    record MergeClause(
+            boolean isMatched,
+            @Nullable ExpressionNode condition,
+            @Nullable MergeAction action,
+            List<Assignment> assignments,
+            List<Identifier> columns,
+            List<ExpressionNode> values) {}
+
+    /** {@code write} is an INSERT, UPDATE or DELETE. */
+    record ReturningNode(StatementNode write, List<QueryBody.SelectItem> items) implements StatementNode {}
 
     /** {@code primaryKey} is empty if none is declared. {@code defaults} has the text of each DEFAULT, by column name. */
     record CreateTableNode(

@@ -41,6 +41,16 @@ class AccessControlTest {
     }
 
     @Test
+    void givesPostgresOutcomesOfReturning() throws Exception {
+        SERVERS.compareScript("returning-statements.sql");
+    }
+
+    @Test
+    void givesPostgresOutcomesOfMerge() throws Exception {
+        SERVERS.compareScript("merge-statements.sql");
+    }
+
+    @Test
     @Order(2)
     @OutsidePrograms.Required
     void listsAccessInPsql(@TempDir Path directory) throws Exception {

@@ -59,8 +59,11 @@ final class ErasureClient {
                 gateway ->
                         gateway.runInSession(statement -> Gateway.queryLines(statement, "SELECT sonmar.current_cut()")
                                 .getFirst()));
-        sendWrite(
-                random, 2, "UPDATE %s SET amount = 3 * amount WHERE owner = '%s' AND pair = 1".formatted(TABLE, owner));
+        String update = Writers.pickOne(
+                random,
+                "UPDATE %s SET amount = 3 * amount WHERE owner = '%s' AND pair = 1",
+                "MERGE INTO %s USING (VALUES ('%s')) s (name) ON owner = name AND pair = 1 WHEN MATCHED THEN UPDATE SET amount = 3 * amount");
+        sendWrite(random, 2, update.formatted(TABLE, owner));
         sendWrite(random, 2, "DELETE FROM %s WHERE owner = '%s' AND pair = 0".formatted(TABLE, owner));
         erasedOwners.add(owner);
         gateways.sendWithRetries(random, RETRY_TIMEOUT, gateway -> checkQuery(gateway, query, "1,-6 1,6"));

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -32,6 +33,8 @@ record WriteRequest(
     enum Method {
         STATEMENT,
         ON_CONFLICT,
+        MERGE,
+        RETURNING,
         TRANSACTION,
         COPY,
         HTTP
@@ -46,7 +49,7 @@ record WriteRequest(
     }
 
     /** Returns the reported row count. */
-    long send(Gateway gateway) throws SQLException {
+    long send(Gateway gateway, Consumer<String> returnedRows) throws SQLException {
         if (method == Method.HTTP) {
             String format = effect == Write.Effect.DELETE
                     ? "{\"_op\":\"delete\",\"id\":%d}"
@@ -67,6 +70,11 @@ record WriteRequest(
                                     "COPY " + table.getSqlName() + " FROM STDIN (FORMAT csv, NULL 'null')",
                                     new StringReader(formatRows(rows, "%d,%d,%s,%d,%s", "\n")));
                 case TRANSACTION -> sendTransaction(statement);
+                case RETURNING -> {
+                    List<String> lines = Gateway.queryLines(statement, createStatement(rows) + " RETURNING id, n");
+                    lines.forEach(returnedRows);
+                    yield (long) lines.size();
+                }
                 default -> statement.executeLargeUpdate(createStatement(rows));
             };
         });
@@ -99,10 +107,15 @@ record WriteRequest(
                                 "");
             case DELETE -> "DELETE FROM " + name + " WHERE id IN (" + formatRows(part, "%d", ", ") + ")";
             case INCREMENT ->
-                method == Method.ON_CONFLICT
-                        ? "INSERT INTO " + name + " VALUES " + formatRows(part, "(%d, 1)", ", ")
-                                + " ON CONFLICT (id) DO UPDATE SET n = " + name + ".n + 1"
-                        : "UPDATE " + name + " SET n = n + 1 WHERE id IN (" + formatRows(part, "%d", ", ") + ")";
+                switch (method) {
+                    case MERGE ->
+                        "MERGE INTO " + name + " t USING (VALUES " + formatRows(part, "(%d)", ", ")
+                                + ") s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (id, 1)";
+                    case ON_CONFLICT ->
+                        "INSERT INTO " + name + " VALUES " + formatRows(part, "(%d, 1)", ", ")
+                                + " ON CONFLICT (id) DO UPDATE SET n = " + name + ".n + 1";
+                    default -> "UPDATE " + name + " SET n = n + 1 WHERE id IN (" + formatRows(part, "%d", ", ") + ")";
+                };
         };
     }
 

@@ -16,8 +16,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +52,7 @@ final class Writers {
 
     private final List<Acknowledgement> replayedWrites = Collections.synchronizedList(new ArrayList<>());
     private final Consumer<Assertion> assertions;
+    private final Set<String> returnedRows = ConcurrentHashMap.newKeySet();
 
     private record Acknowledgement(WriteRequest request, long rowCount) {}
 
@@ -100,7 +103,12 @@ final class Writers {
                 random,
                 Table.COUNTERS,
                 Write.Effect.INCREMENT,
-                pickOne(random, Method.STATEMENT, Method.ON_CONFLICT),
+                pickOne(
+                        random,
+                        Method.STATEMENT,
+                        Method.ON_CONFLICT,
+                        Method.MERGE,
+                        isRetried ? Method.MERGE : Method.RETURNING),
                 ids,
                 isRetried);
     }
@@ -170,7 +178,7 @@ final class Writers {
     private void replayWrite(Random random, WriteRequest request, String expectedReply) {
         long startMicros = Micros.readClock();
         try {
-            long rowCount = gateways.sendOnce(random, request::send);
+            long rowCount = gateways.sendOnce(random, gateway -> request.send(gateway, _ -> {}));
             assertions.accept(new Assertion(
                     Assertion.Subject.IDEMPOTENCY,
                     Interval.endNow(startMicros),
@@ -182,6 +190,16 @@ final class Writers {
         }
     }
 
+    /** A counter only grows, so no two increments may return the same {@code row}. */
+    private void checkReturnedRow(long startMicros, String row) {
+        assertions.accept(new Assertion(
+                Assertion.Subject.RETURNING,
+                Interval.endNow(startMicros),
+                "the increment that returned " + row,
+                "a new value",
+                returnedRows.add(row) ? "a new value" : "a repeated value"));
+    }
+
     /** Most rows are recent; some are minutes late, and a few belong to an earlier day's partition. */
     private static Row createRow(Random random, long id, long writeId) {
         int draw = random.nextInt(1000);
@@ -191,7 +209,7 @@ final class Writers {
     }
 
     /** Sends a write's attempts and combines their outcomes. */
-    private static final class Attempts implements Gateways.Request<Long> {
+    private final class Attempts implements Gateways.Request<Long> {
         private final WriteRequest request;
         private final StringJoiner replies = new StringJoiner(", ");
         private Outcome outcome = Outcome.REFUSED;
@@ -205,7 +223,7 @@ final class Writers {
         public Long send(Gateway gateway) throws SQLException {
             try {
                 long startMicros = Micros.readClock();
-                long rowCount = request.send(gateway);
+                long rowCount = request.send(gateway, row -> checkReturnedRow(startMicros, row));
                 if (!request.isRolledBack()) {
                     gateway.recordWrite(startMicros);
                 }
