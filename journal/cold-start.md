@@ -78,5 +78,4 @@ The machine then stalled, so the run did not show that worker taking its views b
 - Both serving groups load the same window. Copying segments from the other group would cost a few percent of writing them, and would serve a worker's return too.
 - Top products and distinct counts still make one pass for the company, one for all regions together, and about half of one for each channel.
 - Slow wide panels hold all of a client's connections, so the panels of single stores fail with them.
-- Workers of `sonmar configure` were about 5.5 GiB above their heap and off-heap budgets at 3M changes/s. They lack the `malloc` tunables of `cluster start`, so fragmentation across glibc's arenas is the first suspect.
-  A program with 48 threads and similar segment lifetimes had 1,954 MiB resident for 1,196 MiB live. Neither fewer arenas nor `TrimNativeHeapInterval` has been measured.
+- Workers of `sonmar configure` were about 5.5 GiB above their heap and off-heap budgets at 3M changes/s. [Fragmentation in `malloc`](resident-memory.md#off-heap-memory-beyond-its-budget) was later confirmed.

@@ -39,6 +39,24 @@ for a worker, and 4 GB for a log node whose live data here is 250 MiB.
 Only the log nodes gain at this size, where the other heaps are hardly larger than their need, and the last run had a longer backlog in its cold start.
 The gain of the workers at a maximum of 16 GB, about 10 GB each by the rule above, was not measured.
 
+## Off-heap memory beyond its budget
+
+At 3M changes a second, a worker of `sonmar configure` had 30.3 GiB resident against budgets of 24.8 GiB, and its host thrashed. The budget counted the bytes that `malloc` returned,
+and not the free space between them. Segments of 0.2 to 10 MB live for seconds or minutes, and are written by many threads, so each arena grows to its own peak.
+
+A program replayed such sizes and lifetimes through `SpillableMemory` on 48 threads, with 1,750 MiB live and at most about 2,350 MiB allocated, including what awaited collection.
+These are single runs on a busy AMD EPYC, and include about 130 MiB of the JVM.
+
+| Allocator | Resident MiB after 1, 2 and 3 lifetimes of the longest segments | Verdict |
+| --- | --- | --- |
+| `malloc`, as in `configure` and `node` | 2,583, 3,312, 3,464 | 1.4 times the allocated bytes, and still growing. At a budget of 11 GiB that is most of the 5.5 GiB. |
+| `malloc` with 8 arenas and huge pages, as in `cluster start` | 2,377, 2,783, 2,882 | It needs an environment variable, which only a launcher can set, and still has no bound. Removed. |
+| **Best fit in one reserved range of huge pages** (`NativePool`) | 2,301, 2,568, 2,670 | Chosen. The range is the budget, so fragmentation is within it: what does not fit spills to a file. |
+
+Pages that stay free for 45 to 90 s return to the operating system. The spill files already had such an allocator, and now share its code.
+
+`configure` also gave a worker's heap more than its off-heap budget, although the rows are off heap: with 32 GiB, 6.8 GiB of segments. It now uses the ratio of `cluster start`, which gives them 9 GiB within the same total.
+
 ## Analysts
 
 Four analysts made each worker allocate 3.6 GB/s, and pause for 2% of the time, 7 ms at the median. In an allocation profile of a later run, at least 55% of the bytes were theirs.

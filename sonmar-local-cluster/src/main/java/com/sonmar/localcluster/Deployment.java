@@ -1,6 +1,7 @@
 package com.sonmar.localcluster;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.localcluster.HostList.Host;
 import com.sonmar.metadata.Role;
 import java.io.IOException;
@@ -91,6 +92,10 @@ public final class Deployment {
             for (NodeLayout node : host.getValue()) {
                 Map<String, String> nodeSettings = new HashMap<>(settings);
                 nodeSettings.putAll(ClusterCredentials.createSettings(node.role()));
+                if (node.role() == Role.WORKER) {
+                    nodeSettings.putIfAbsent(
+                            MemorySettings.OFF_HEAP_FRACTION.key(), Double.toString(JvmOptions.WORKER_OFF_HEAP_RATIO));
+                }
                 Properties properties = new Properties();
                 properties.putAll(node.createConfiguration(nodes, dataDirectory.resolve(node.name()), nodeSettings));
                 Path configFile = PrivateFiles.createFile(directory.resolve(node.name() + ".properties"));

@@ -17,8 +17,11 @@ final class JvmOptions {
     /** The rest is for off-heap memory, the page cache and clients. */
     private static final double HEAP_SHARE_OF_MEMORY = 0.55;
 
-    /** Smaller, because a worker's off-heap budget is nearly as large as its heap, and both must fit its host. */
-    private static final double WORKER_HEAP_SHARE_OF_HOST = 0.44;
+    /** Of a configured worker's off-heap budget to its heap. The rows that views read are off heap. */
+    static final double WORKER_OFF_HEAP_RATIO = 1.4;
+
+    /** A worker's heap and off-heap budget together leave a fifth of its host to the JVM's own memory and the page cache. */
+    private static final double WORKER_HEAP_SHARE_OF_HOST = 0.79 / (1 + WORKER_OFF_HEAP_RATIO);
 
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",

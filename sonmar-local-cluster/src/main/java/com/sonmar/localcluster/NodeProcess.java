@@ -25,10 +25,6 @@ final class NodeProcess {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int REPORTED_LOG_LINES = 20;
 
-    /** Keeps off-heap segments in huge pages, and reuses freed ones instead of unmapping them. */
-    private static final String WORKER_MALLOC_TUNABLES =
-            "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.top_pad=33554432:glibc.malloc.arena_max=8";
-
     /** Keeps each owned child's standard input open, which garbage collection would otherwise close. */
     private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();
 
@@ -85,9 +81,6 @@ final class NodeProcess {
                 .directory(directory.root().toFile())
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
         builder.command().addAll(0, createSignalGuard(lifetime == Lifetime.OWNED && !cluster.isOversubscribed()));
-        if (node.role() == Role.WORKER) {
-            builder.environment().putIfAbsent("GLIBC_TUNABLES", WORKER_MALLOC_TUNABLES);
-        }
         if (lifetime == Lifetime.OWNED) {
             builder.command().add("--exit-on-eof");
         }

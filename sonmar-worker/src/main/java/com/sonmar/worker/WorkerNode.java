@@ -181,6 +181,7 @@ public final class WorkerNode implements RoleService {
         meters.gauge("sonmar.query.memory.queued", resources.memory(), MemoryPool::getQueuedCount);
         meters.gauge("sonmar.worker.queued.scans", resources.admission(), ScanAdmission::getQueuedCount);
         meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
+        meters.gauge("sonmar.worker.native.resident.bytes", memory, SpillableMemory::getResidentBytes);
         meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
         meters.gauge("sonmar.worker.cache.bytes", cache, FragmentCache::getStateBytes);
         meters.gauge("sonmar.worker.segment.bytes", cache, FragmentCache::getSegmentBytes);

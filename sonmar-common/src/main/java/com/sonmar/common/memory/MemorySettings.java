@@ -5,10 +5,11 @@ import java.util.List;
 
 /** Settings of off-heap memory. */
 public final class MemorySettings {
-    public static final Setting<Double> OFF_HEAP_FRACTION = Setting.ofFraction(
+    public static final Setting<Double> OFF_HEAP_FRACTION = Setting.ofRatio(
             "memory.off-heap-fraction",
             0.8,
-            "Native memory for log tails, key indexes and the rows that views read, as a fraction of the JVM's direct memory limit, which by default equals its maximum heap. The rest spills to files.");
+            32,
+            "Native memory for log tails, key indexes and the rows that views read, as a multiple of the JVM's direct memory limit, which by default equals its maximum heap. The rest spills to files. `configure` gives workers 1.4.");
 
     public static final List<Setting<?>> ALL = List.of(OFF_HEAP_FRACTION);
 

@@ -1,11 +1,6 @@
 package com.sonmar.common.memory;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
@@ -16,13 +11,8 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +27,7 @@ final class SpillFiles {
     private final Path directory;
 
     /** Ranges are in memory addresses. No file is written to its end, so those of two files never touch. */
-    private final RangeSet<Long> freeRanges = TreeRangeSet.create();
-
-    private final NavigableSet<Range<Long>> freeRangesBySize =
-            new TreeSet<>(Comparator.comparingLong(SpillFiles::getSize).thenComparing(Range::lowerEndpoint));
+    private final FreeRanges freeRanges = new FreeRanges();
 
     /** The written part of each file, by its address. */
     private final NavigableMap<Long, MemorySegment> writtenParts = new TreeMap<>();
@@ -71,22 +58,13 @@ final class SpillFiles {
     }
 
     private synchronized @Nullable MemorySegment takeFreeRange(long byteCount) {
-        Range<Long> bestFit = freeRangesBySize.ceiling(toAlignedRange(0, byteCount));
-        if (bestFit == null) {
-            return null;
-        }
-        Range<Long> range = toAlignedRange(bestFit.lowerEndpoint(), byteCount);
-        freeRangesBySize.remove(bestFit);
-        freeRanges.remove(range);
-        if (!range.equals(bestFit)) {
-            freeRangesBySize.add(Range.closedOpen(range.upperEndpoint(), bestFit.upperEndpoint()));
-        }
-        return createSegment(range, byteCount);
+        Range<Long> range = freeRanges.takeBestFit(byteCount);
+        return range == null ? null : FreeRanges.createSegment(range, byteCount, this::releaseRange);
     }
 
     /** Returns a segment of {@code byteCount} bytes, in which {@code bytes} is truncated or repeated. */
     private synchronized MemorySegment appendBytes(byte[] bytes, long byteCount) {
-        long alignedCount = getSize(toAlignedRange(0, byteCount));
+        long alignedCount = FreeRanges.getSize(FreeRanges.toAlignedRange(0, byteCount));
         try {
             RandomAccessFile target = file == null || offset + alignedCount >= mapping.byteSize()
                     ? openFile(Math.max(FILE_BYTES, alignedCount + 1))
@@ -101,45 +79,23 @@ final class SpillFiles {
                     "cannot spill " + byteCount + " bytes to " + directory + ": " + e,
                     e);
         }
-        Range<Long> range = toAlignedRange(mapping.address() + offset, byteCount);
+        Range<Long> range = FreeRanges.toAlignedRange(mapping.address() + offset, byteCount);
         offset += alignedCount;
         writtenParts.put(mapping.address(), mapping.asSlice(0, offset));
-        return createSegment(range, byteCount);
-    }
-
-    /** The segment has a scope of its own, which its slices and buffers keep alive too. */
-    @SuppressWarnings("restricted")
-    private MemorySegment createSegment(Range<Long> range, long byteCount) {
-        return MemorySegment.ofAddress(range.lowerEndpoint())
-                .reinterpret(byteCount, Arena.ofAuto(), _ -> releaseRange(range));
+        return FreeRanges.createSegment(range, byteCount, this::releaseRange);
     }
 
     private synchronized void releaseRange(Range<Long> range) {
-        Stream.of(range.lowerEndpoint() - 1, range.upperEndpoint())
-                .map(freeRanges::rangeContaining)
-                .filter(Objects::nonNull)
-                .forEach(freeRangesBySize::remove);
-        freeRanges.add(range);
-        Range<Long> merged = requireNonNull(freeRanges.rangeContaining(range.lowerEndpoint()));
-        MemorySegment part = writtenParts.get(merged.lowerEndpoint());
-        if (part == null || part.byteSize() > getSize(merged)) {
-            freeRangesBySize.add(merged);
+        Range<Long> coalesced = freeRanges.addRange(range);
+        MemorySegment part = writtenParts.get(coalesced.lowerEndpoint());
+        if (part == null || part.byteSize() > FreeRanges.getSize(coalesced)) {
             return;
         }
-        freeRanges.remove(merged);
+        freeRanges.removeRange(coalesced);
         writtenParts.remove(part.address());
         if (part.address() == mapping.address()) {
             mapping = MemorySegment.NULL;
         }
-    }
-
-    private static Range<Long> toAlignedRange(long address, long byteCount) {
-        checkArgument(byteCount > 0, "byteCount is %s", byteCount);
-        return Range.closedOpen(address, address + Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES);
-    }
-
-    private static long getSize(Range<Long> range) {
-        return range.upperEndpoint() - range.lowerEndpoint();
     }
 
     /** An interrupt is deferred, because a failure would discard a whole tail for the sake of one canceled query. */

@@ -2,10 +2,8 @@ package com.sonmar.common.memory;
 
 import com.sonmar.common.settings.Settings;
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Cleaner;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +13,20 @@ import org.jspecify.annotations.Nullable;
  * freed by the garbage collector, so a reader can never see it disappear.
  */
 public final class SpillableMemory {
-    private static final Cleaner CLEANER = Cleaner.create();
     private static final long MIN_COLLECTION_BYTES = 128 << 20;
 
     /** The rest is for mutable segments, whose pages the kernel would write to disk again and again. */
     private static final double MAX_IMMUTABLE_FRACTION = 0.85;
 
     private final long budgetBytes;
-
-    private final AtomicLong nativeBytes = new AtomicLong();
-
+    private final NativePool pool;
     private final AtomicLong bytesSinceCollection = new AtomicLong();
     private final SpillFiles mutableFiles;
     private final SpillFiles immutableFiles;
 
     public SpillableMemory(long budgetBytes, Path spillDirectory) {
         this.budgetBytes = budgetBytes;
+        pool = new NativePool(budgetBytes);
         mutableFiles = new SpillFiles(spillDirectory);
         immutableFiles = new SpillFiles(spillDirectory);
     }
@@ -51,7 +47,7 @@ public final class SpillableMemory {
     /** Returns a zeroed segment aligned to 8 bytes. The caller keeps the returned object, not only slices of it. */
     public MemorySegment allocate(long byteCount) {
         MemorySegment segment = tryAllocateNative(byteCount, budgetBytes);
-        return segment != null ? segment : mutableFiles.allocateZeros(byteCount);
+        return segment != null ? segment.fill((byte) 0) : mutableFiles.allocateZeros(byteCount);
     }
 
     /** Like {@link #allocate}, for a copy of the first {@code byteCount} of {@code bytes} that nobody changes. */
@@ -69,7 +65,12 @@ public final class SpillableMemory {
     }
 
     public long getNativeBytes() {
-        return nativeBytes.get();
+        return pool.getUsedBytes();
+    }
+
+    /** Returns {@link #getNativeBytes} with the free space that is still resident. */
+    public long getResidentBytes() {
+        return pool.getResidentBytes();
     }
 
     /** Returns the disk space of the spill files. */
@@ -79,13 +80,7 @@ public final class SpillableMemory {
 
     private @Nullable MemorySegment tryAllocateNative(long byteCount, long limitBytes) {
         requestCollectionIfDue(byteCount);
-        if (nativeBytes.addAndGet(byteCount) <= limitBytes || byteCount == 0) {
-            MemorySegment segment = Arena.ofAuto().allocate(byteCount, Long.BYTES);
-            CLEANER.register(segment, () -> nativeBytes.addAndGet(-byteCount));
-            return segment;
-        }
-        nativeBytes.addAndGet(-byteCount);
-        return null;
+        return byteCount == 0 ? MemorySegment.NULL : pool.tryAllocate(byteCount, limitBytes);
     }
 
     /** Segments die in the old generation without filling it, so only an explicit (concurrent) collection frees them. */

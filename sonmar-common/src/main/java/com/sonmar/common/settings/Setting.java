@@ -30,9 +30,13 @@ public record Setting<T>(String key, String defaultText, String help, Function<S
     }
 
     public static Setting<Double> ofFraction(String key, double defaultValue, String help) {
+        return ofRatio(key, defaultValue, 1, help);
+    }
+
+    public static Setting<Double> ofRatio(String key, double defaultValue, int max, String help) {
         return new Setting<>(key, Double.toString(defaultValue), help, text -> {
             double value = Double.parseDouble(text);
-            checkArgument(value >= 0 && value <= 1, "expected a number from 0 to 1");
+            checkArgument(value >= 0 && value <= max, "expected a number from 0 to %s", max);
             return value;
         });
     }
