@@ -172,7 +172,8 @@ class FragmentCacheTest {
             })
     void deltaEvaluatesNoTimeComparison(String window) {
         assertThat(tables.planView("SELECT count(*) FROM events WHERE " + window, NOW)
-                        .createDeltaFragment()
+                        .createDeltaInput(false)
+                        .fragment()
                         .stages())
                 .singleElement()
                 .extracting("predicate")

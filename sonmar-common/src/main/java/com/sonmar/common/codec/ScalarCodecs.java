@@ -67,12 +67,12 @@ final class ScalarCodecs {
         return (int) Objects.checkIndex(length, source.remaining() + 1L);
     }
 
-    private static void writeBytes(ByteSink sink, byte[] bytes) {
+    static void writeBytes(ByteSink sink, byte[] bytes) {
         writeVarint(sink, bytes.length);
         sink.reserve(bytes.length + TRAILER_BYTES).put(bytes);
     }
 
-    private static byte[] readBytes(ByteBuffer source) {
+    static byte[] readBytes(ByteBuffer source) {
         byte[] bytes = new byte[readLength(source)];
         source.get(bytes);
         return bytes;

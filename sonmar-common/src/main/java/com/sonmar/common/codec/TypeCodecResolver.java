@@ -88,6 +88,10 @@ final class TypeCodecResolver {
 
     private TypeCodec resolveComponent(RecordComponent component) {
         structure.add(component.getName());
+        if (component.isAnnotationPresent(Interned.class)) {
+            structure.add(Interned.class.getName());
+            return new InterningCodec(resolveCodec(component.getGenericType()));
+        }
         return component.getDeclaringRecord() == Value.class && component.getType() == Object.class
                 ? ScalarCodecs.BOXED_VALUE
                 : resolveCodec(component.getGenericType());

@@ -35,6 +35,7 @@ public enum HeapLimit {
     SUPERSEDED_ROWS(1.0 / 50),
     SEGMENT_INDEXES(1.0 / 32),
     SEGMENT_ROLLUPS(1.0 / 24),
+    PREPARED_SCANS(1.0 / 24),
     TAIL_READS(1.0 / 4),
     OPEN_TAIL_CHUNKS(1.0 / 24),
     SAVED_VIEWS(1.0 / 128),

@@ -58,21 +58,38 @@ final class AggregateCollector implements OutputCollector {
     private @Nullable SpillingGroupTable sharedTable;
     private volatile boolean hasFlushed;
 
-    /** @param merged unless null, says which partial states the input has, which are merged */
-    AggregateCollector(
+    /** The compiled expressions of an aggregation. Thread-safe. */
+    record Plan(
             FragmentOutput.PartialAggregate output,
-            FragmentOutput.@Nullable MergedStates merged,
-            EvaluationContext context,
-            MemoryBudget budget,
-            @Nullable Consumer<Batch> earlyOutput) {
-        this.earlyOutput = earlyOutput;
-        this.output = output;
-        inputStates = merged == null ? null : new Projection(merged.states(), context);
-        stateConversion = merged != null && merged.hasStoredForm()
-                ? StoredStates.createConversion(output)
-                : UnaryOperator.identity();
+            PartialAggregator aggregator,
+            @Nullable Projection inputStates,
+            UnaryOperator<Batch> stateConversion) {
+        /** @param merged unless null, says which partial states the input has, which are merged */
+        static Plan compile(
+                FragmentOutput.PartialAggregate output,
+                FragmentOutput.@Nullable MergedStates merged,
+                EvaluationContext context) {
+            return new Plan(
+                    output,
+                    new PartialAggregator(output.groupKeys(), output.aggregates(), context),
+                    merged == null ? null : new Projection(merged.states(), context),
+                    merged != null && merged.hasStoredForm()
+                            ? StoredStates.createConversion(output)
+                            : UnaryOperator.identity());
+        }
+
+        OutputCollector createCollector(MemoryBudget budget, @Nullable Consumer<Batch> earlyOutput) {
+            return new AggregateCollector(this, budget, earlyOutput);
+        }
+    }
+
+    private AggregateCollector(Plan plan, MemoryBudget budget, @Nullable Consumer<Batch> earlyOutput) {
+        output = plan.output;
+        aggregator = plan.aggregator;
+        inputStates = plan.inputStates;
+        stateConversion = plan.stateConversion;
         this.budget = budget;
-        aggregator = new PartialAggregator(output.groupKeys(), output.aggregates(), context);
+        this.earlyOutput = earlyOutput;
     }
 
     @Override

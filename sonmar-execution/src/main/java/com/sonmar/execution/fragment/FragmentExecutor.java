@@ -6,29 +6,20 @@ import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleBuffer;
-import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.join.KeyFilter;
 import com.sonmar.execution.memory.MemoryBudget;
-import com.sonmar.functions.evaluate.ExpressionCompiler;
-import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages and the output of a fragment over the batches of its scan, on any number of threads. */
 public final class FragmentExecutor {
-    private static final long MIN_INDEX_BYTES_PER_ROW = 16;
-
-    /** Each wraps the consumer of a stage's output in the consumer of its input. */
-    private final List<Function<Consumer<Batch>, Consumer<Batch>>> operatorFactories = new ArrayList<>();
-
+    private final CompiledFragment compiled;
     private final OutputCollector collector;
     private final MemoryBudget.Reservation indexMemory;
-    private final ScanFilter scanFilter;
     private final List<IdleSink> idleSinks = new ArrayList<>();
 
     private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
@@ -45,10 +36,11 @@ public final class FragmentExecutor {
     public FragmentExecutor(WorkerTask task, Partitioning partitioning, MemoryBudget budget, ShuffleBuffer buffer) {
         this(task.stages(), task.output(), task.context(), budget, buffer::addRows);
         if (partitioning.keyFilter() instanceof KeyFilter filter && task.output() instanceof FragmentOutput.Rows rows) {
-            scanFilter.addKeyFilter(
-                    task.stages(),
-                    rows.expressions().get(partitioning.keyColumns().getFirst()),
-                    filter);
+            compiled.getScanFilter()
+                    .addKeyFilter(
+                            task.stages(),
+                            rows.expressions().get(partitioning.keyColumns().getFirst()),
+                            filter);
         }
     }
 
@@ -59,51 +51,16 @@ public final class FragmentExecutor {
             EvaluationContext context,
             MemoryBudget budget,
             @Nullable Consumer<Batch> earlyOutput) {
-        this(PrecomputedKeys.create(stages, output, context), context, budget, earlyOutput);
+        indexMemory = budget.createReservation();
+        compiled = new CompiledFragment(stages, output, context, indexMemory);
+        collector = compiled.createCollector(budget, earlyOutput);
     }
 
-    private FragmentExecutor(
-            PrecomputedKeys plan,
-            EvaluationContext context,
-            MemoryBudget budget,
-            @Nullable Consumer<Batch> earlyOutput) {
-        List<Stage> stages = plan.stages();
-        FragmentOutput output = plan.output();
+    /** The owner of {@code compiled} accounts for its join indexes. */
+    public FragmentExecutor(CompiledFragment compiled, MemoryBudget budget) {
+        this.compiled = compiled;
         indexMemory = budget.createReservation();
-        List<Stage.Filter> firstFilters = stages.stream()
-                .takeWhile(Stage.Filter.class::isInstance)
-                .map(Stage.Filter.class::cast)
-                .toList();
-        scanFilter = new ScanFilter(firstFilters, context);
-        for (int index = firstFilters.size(); index < stages.size(); index++) {
-            List<Stage> earlierStages = stages.subList(0, index);
-            switch (stages.get(index)) {
-                case Stage.Filter filter -> {
-                    RowFilter predicate = ExpressionCompiler.compileFilter(filter.predicate(), context);
-                    operatorFactories.add(next -> new FilterOperator(predicate, filter.outputColumns(), next));
-                }
-                case Stage.Join join -> {
-                    // Reserving first refuses concurrent fragments before their indexes have filled the heap.
-                    long expectedBytes = MIN_INDEX_BYTES_PER_ROW * join.build().rowCount();
-                    indexMemory.grow(expectedBytes);
-                    BroadcastJoin operator = new BroadcastJoin(join, context);
-                    indexMemory.grow(operator.getSizeInBytes() - expectedBytes);
-                    operatorFactories.add(operator::createProbe);
-                    operator.listKeyFilters((key, filter) -> scanFilter.addKeyFilter(earlierStages, key, filter));
-                }
-            }
-        }
-        collector = switch (output) {
-            case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget, earlyOutput);
-            case FragmentOutput.SlicedAggregates sliced -> new SlicedAggregateCollector(sliced, budget);
-
-            case FragmentOutput.PartitionTopN topN -> new PartitionTopNCollector(topN, context, budget, earlyOutput);
-            case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
-            case FragmentOutput.PartialAggregate aggregate ->
-                new AggregateCollector(aggregate, null, context, budget, earlyOutput);
-            case FragmentOutput.MergedStates merged ->
-                new AggregateCollector(merged.aggregation(), merged, context, budget, earlyOutput);
-        };
+        collector = compiled.createCollector(budget, null);
     }
 
     /** Returns a consumer of scan batches for one thread at a time. Any thread may call this method. */
@@ -113,12 +70,7 @@ public final class FragmentExecutor {
     }
 
     private Consumer<EncodedBatch> createEncodedSink() {
-        Consumer<Batch> operator = collector.createSink();
-        for (Function<Consumer<Batch>, Consumer<Batch>> factory : operatorFactories.reversed()) {
-            operator = factory.apply(operator);
-        }
-        // This collector copies what it keeps, so the next batch may overwrite its input.
-        return scanFilter.createOperator(collector instanceof AggregateCollector, operator);
+        return compiled.createSink(collector);
     }
 
     /**

@@ -11,6 +11,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
@@ -78,7 +79,7 @@ final class DiskHistory {
                 new CacheRequest.Delta(
                         cut,
                         cut.listShards(),
-                        view.omitWindow(request.fragment()),
+                        new DeltaInput.Unprepared(view.omitWindow(request.fragment())),
                         List.of(),
                         isReadAhead ? TimeRanges.NONE : times,
                         null,

@@ -11,6 +11,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
@@ -90,7 +91,7 @@ final class TableCubes {
                             new CacheRequest.Delta(
                                     cut,
                                     cut.listShards(),
-                                    aggregation.createFragment(cut.getDefinition()),
+                                    new DeltaInput.Unprepared(aggregation.createFragment(cut.getDefinition())),
                                     List.of(new ChangeWindow(aggregation.getTimes(), group.positions)),
                                     TimeRanges.NONE,
                                     null,

@@ -26,6 +26,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.ComparisonOperator;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.TableIdentity;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
@@ -52,6 +53,8 @@ public final class PreparedPanel {
     private final int placementKey;
     private final Supplier<ViewKey> key;
     private final RetractableAggregation aggregation;
+    private final Fragment deltaFragment;
+    private final Supplier<Long> sizeInBytes;
 
     /** {@code shape} is the body with a placeholder for each nested time condition, and with column numbers that no ALTER TABLE changes. */
     private PreparedPanel(PanelTemplate template, FlatFragment body, FlatFragment shape, TimeConditions conditions) {
@@ -60,8 +63,16 @@ public final class PreparedPanel {
         this.conditions = conditions;
         placementKey = computePlacementKey(shape);
         key = Suppliers.memoize(() -> KEYS.intern(createKey(shape)));
-        aggregation = new RetractableAggregation(
-                (FragmentOutput.PartialAggregate) template.fragment().output());
+        Fragment fragment = template.fragment();
+        aggregation = new RetractableAggregation((FragmentOutput.PartialAggregate) fragment.output());
+        deltaFragment = new Fragment(
+                fragment.table(),
+                fragment.columns(),
+                fragment.bounds(),
+                fragment.context(),
+                fragment.stages(),
+                aggregation.getOutput());
+        sizeInBytes = Suppliers.memoize(() -> fragment.countBuildBytes() + estimateExpressionBytes());
     }
 
     /** Returns nothing unless the template aggregates table columns with expressions that depend only on their input. */
@@ -139,7 +150,22 @@ public final class PreparedPanel {
 
     /** Returns whether the template compares the time column with nothing but its window's bounds. */
     public boolean hasOnlyWindowConditions() {
-        return conditions.window().isEmpty() && conditions.nested().isEmpty();
+        return hasFixedStages() && conditions.nested().isEmpty();
+    }
+
+    /** Returns whether the template's filters have no time comparison that a delta may omit for some windows. */
+    boolean hasFixedStages() {
+        return conditions.window().isEmpty();
+    }
+
+    /** Returns an input whose fragment is the same object at each call. */
+    DeltaInput createDeltaInput(long nowMicros) {
+        return new DeltaInput.Prepared(deltaFragment, estimateSizeInBytes(), nowMicros);
+    }
+
+    /** Estimates the heap of the build sides of the joins, and of the expressions. */
+    long estimateSizeInBytes() {
+        return sizeInBytes.get();
     }
 
     ViewKey getKey() {

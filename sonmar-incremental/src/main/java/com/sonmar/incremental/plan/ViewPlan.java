@@ -10,6 +10,7 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public record ViewPlan(
 
     /** Estimates the heap that this plan retains: the build sides of its joins, and its expressions with their constants. */
     public long estimateSizeInBytes() {
-        return getFragment().countBuildBytes() + panel.estimateExpressionBytes();
+        return panel.estimateSizeInBytes();
     }
 
     public long getNowMicros() {
@@ -83,12 +84,15 @@ public record ViewPlan(
     }
 
     /**
-     * Returns the state fragment for a reader that passes only rows within {@link TimeConditions#times}. With {@link
-     * PreparedPanel#hasOnlyWindowConditions}, its stages and its output are the same objects for every window.
+     * Returns the state fragment for a reader that passes only rows within {@link TimeConditions#times}.
+     *
+     * @param isPanelReused whether an earlier step had the same {@link PreparedPanel}, so that later ones probably will
      */
-    public Fragment createDeltaFragment() {
-        Fragment fragment = createStateFragment(panel.getTemplate().fragment().stages());
-        return panel.hasOnlyWindowConditions() ? fragment : omitWindow(fragment);
+    public DeltaInput createDeltaInput(boolean isPanelReused) {
+        return isPanelReused && panel.hasFixedStages()
+                ? panel.createDeltaInput(getNowMicros())
+                : new DeltaInput.Unprepared(omitWindow(
+                        createStateFragment(panel.getTemplate().fragment().stages())));
     }
 
     /** Returns {@code fragment}, which has this plan's stages, without the time comparisons that all rows within {@link TimeConditions#times} pass. */

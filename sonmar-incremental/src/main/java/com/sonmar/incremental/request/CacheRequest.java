@@ -77,7 +77,7 @@ public sealed interface CacheRequest {
     record Checkpoint(TableCut cut, Fragment fragment, byte[] states) implements CacheRequest {}
 
     /**
-     * To the owner of {@code shards}: the outputs that turn an earlier state into that of {@code fragment} at {@code cut}.
+     * To the owner of {@code shards}: the outputs that turn an earlier state into that of {@code input} at {@code cut}.
      *
      * @param windows the parts of the earlier state that need only the log's changes
      * @param addedTimes the rows that the earlier state lacks
@@ -87,7 +87,7 @@ public sealed interface CacheRequest {
     record Delta(
             TableCut cut,
             List<Integer> shards,
-            Fragment fragment,
+            DeltaInput input,
             List<ChangeWindow> windows,
             TimeRanges addedTimes,
             @Nullable Removal removal,
@@ -96,12 +96,12 @@ public sealed interface CacheRequest {
             Medium medium)
             implements CacheRequest {
         public Delta withShards(List<Integer> newShards) {
-            return new Delta(cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, policy, medium);
+            return new Delta(cut, newShards, input, windows, addedTimes, removal, upcomingTimes, policy, medium);
         }
     }
 
     /** The part of an earlier state that a {@link Delta} takes out. */
-    record Removal(Fragment fragment, ChangeWindow rows) {}
+    record Removal(DeltaInput input, ChangeWindow rows) {}
 
     /**
      * To the owner of a table's cubes: the states of {@code fragment} for as much of its history as a cube or

@@ -2,13 +2,13 @@ package com.sonmar.incremental.segment;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.metrics.RefreshStage;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
@@ -24,19 +24,14 @@ final class DeltaEvaluator {
     private static final Duration MOVING_BOUND_LOOKAHEAD = Duration.ofSeconds(90);
 
     private final SegmentStore store;
+    private final PreparedScans preparedScans;
     private final CacheRequest.Delta request;
     private final DeltaScans scans;
 
-    /** A fragment, with its scan columns as the store numbers them. */
-    private record Input(Fragment fragment, ColumnTranslation translation, List<Integer> columns) {
-        static Input create(Fragment fragment, SegmentStore store) {
-            ColumnTranslation translation =
-                    new ColumnTranslation(fragment.table(), store.getSource().getTable());
-            return new Input(fragment, translation, translation.translateColumns(fragment.columns()));
-        }
-    }
+    private record Input(DeltaInput source, PreparedScan scan) {}
 
-    DeltaEvaluator(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
+    DeltaEvaluator(SegmentStore store, PreparedScans preparedScans, CacheRequest.Delta request, MemoryBudget memory) {
+        this.preparedScans = preparedScans;
         this.store = store;
         this.request = request;
         scans = new DeltaScans(store.getSource().getContext().scheduler(), memory);
@@ -44,7 +39,9 @@ final class DeltaEvaluator {
 
     /** Returns whether the definition of the table in {@code store} has every column of {@code fragment}. */
     static boolean hasColumns(SegmentStore store, Fragment fragment) {
-        return !Input.create(fragment, store).columns.contains(SegmentLayout.DROPPED);
+        return !new ColumnTranslation(fragment.table(), store.getSource().getTable())
+                .translateColumns(fragment.columns())
+                .contains(SegmentLayout.DROPPED);
     }
 
     CacheResult computeDelta() {
@@ -52,7 +49,7 @@ final class DeltaEvaluator {
     }
 
     private CacheResult evaluateRequest() {
-        Input input = Input.create(request.fragment(), store);
+        Input input = prepareInput(request.input());
         Optional<CacheOutcome> miss =
                 recordUse(input).or(() -> planAdditions(input)).or(this::planRemoval);
         if (miss.isEmpty() || miss.get() == CacheOutcome.COLD) {
@@ -66,8 +63,13 @@ final class DeltaEvaluator {
                         () -> scans.runScans(request.policy().allowsLongScans())));
     }
 
+    private Input prepareInput(DeltaInput source) {
+        return new Input(
+                source, preparedScans.getOrCreateScan(source, store.getSource().getTable()));
+    }
+
     private Optional<CacheOutcome> recordUse(Input input) {
-        if (input.columns.contains(SegmentLayout.DROPPED)) {
+        if (input.scan.getColumns().contains(SegmentLayout.DROPPED)) {
             return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
         }
         long startTime = Math.min(
@@ -79,8 +81,8 @@ final class DeltaEvaluator {
             startTime = Math.min(startTime, removal.rows().times().findMinTime());
         }
         return store.recordUse(
-                        input.fragment,
-                        input.columns,
+                        input.source,
+                        input.scan.getColumns(),
                         startTime,
                         request.policy().isRepeated())
                 ? Optional.empty()
@@ -88,7 +90,7 @@ final class DeltaEvaluator {
     }
 
     private void prefetchBeyond(TimeRanges edges, Input input) {
-        long lookahead = TimeColumn.fromDuration(input.fragment.table(), MOVING_BOUND_LOOKAHEAD);
+        long lookahead = TimeColumn.fromDuration(input.source.fragment().table(), MOVING_BOUND_LOOKAHEAD);
         TimeRanges.Builder times = new TimeRanges.Builder();
         for (int range = 0; range < edges.getRangeCount(); range++) {
             times.addRange(edges.getEnd(range), LongMath.saturatedAdd(edges.getEnd(range), lookahead));
@@ -100,7 +102,7 @@ final class DeltaEvaluator {
         Positions positions = request.cut().positions();
         List<SegmentRead> reads = new ArrayList<>();
         for (ChangeWindow window : request.windows()) {
-            if (!store.getChanges().planReads(window, positions, input.columns, reads)) {
+            if (!store.getChanges().planReads(window, positions, input.scan.getColumns(), reads)) {
                 return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
         }
@@ -114,10 +116,10 @@ final class DeltaEvaluator {
     }
 
     private Optional<CacheOutcome> planRemoval() {
-        if (!(request.removal() instanceof CacheRequest.Removal(Fragment fragment, ChangeWindow rows))) {
+        if (!(request.removal() instanceof CacheRequest.Removal(DeltaInput source, ChangeWindow rows))) {
             return Optional.empty();
         }
-        Input input = Input.create(fragment, store);
+        Input input = prepareInput(source);
         List<SegmentRead> reads = new ArrayList<>();
         Optional<CacheOutcome> miss = recordUse(input)
                 .or(() -> store.planRows(
@@ -132,8 +134,8 @@ final class DeltaEvaluator {
     private RequiredRows describeRows(TimeRanges times, Input input) {
         return new RequiredRows(
                 times,
-                input.columns,
-                input.fragment.context().nowMicros(),
+                input.scan.getColumns(),
+                input.source.nowMicros(),
                 request.medium(),
                 request.policy().isRepeated());
     }
@@ -147,8 +149,6 @@ final class DeltaEvaluator {
         if (!excludedShards.isEmpty()) {
             reads.replaceAll(read -> read.excludeShards(excludedShards));
         }
-        ScanBounds bounds = new ScanBounds(
-                input.translation.translateKeys(input.fragment.bounds().ranges()));
-        scans.addReads(input.fragment, input.columns, bounds, reads, isInverted);
+        scans.addReads(input.scan, reads, isInverted);
     }
 }

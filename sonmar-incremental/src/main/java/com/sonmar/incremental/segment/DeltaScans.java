@@ -3,8 +3,6 @@ package com.sonmar.incremental.segment;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.schema.ScanBounds;
-import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.WideStepPermits;
@@ -51,18 +49,12 @@ final class DeltaScans {
         this.memory = memory;
     }
 
-    /**
-     * @param columns the store's number of each column of {@code fragment}
-     * @param bounds those of {@code fragment}, by the store's numbers
-     * @param isInverted whether the reads' removed rows are added, and their added rows removed
-     */
-    void addReads(
-            Fragment fragment, List<Integer> columns, ScanBounds bounds, List<SegmentRead> reads, boolean isInverted) {
-        ScanPlan plan = ScanPlan.create(fragment);
-        RowLookup lookup = new RowLookup(bounds);
-        long tableId = fragment.table().id();
+    /** @param isInverted whether the reads' removed rows are added, and their added rows removed */
+    void addReads(PreparedScan prepared, List<SegmentRead> reads, boolean isInverted) {
+        RowLookup lookup = prepared.getLookup();
+        long tableId = prepared.getStoreTable().id();
         Supplier<@Nullable RollupPlan> rollupPlan =
-                Suppliers.memoize(() -> scheduler.getRollups().planFragment(fragment, columns));
+                Suppliers.memoize(() -> scheduler.getRollups().planFragment(prepared));
         for (boolean isRemoval : List.of(false, true)) {
             List<Scan> scans = new ArrayList<>();
             boolean hasRollup = false;
@@ -75,15 +67,15 @@ final class DeltaScans {
             }
             if (!scans.isEmpty()) {
                 CellPass cells = hasRollup && rollupPlan.get() instanceof RollupPlan cellPlan
-                        ? new CellPass(
-                                tableId,
-                                isInverted,
-                                cellPlan,
-                                new FragmentExecutor(cellPlan.stages(), cellPlan.output(), fragment.context(), memory))
+                        ? new CellPass(tableId, isInverted, cellPlan, prepared.createCellExecutor(cellPlan, memory))
                         : null;
-                FragmentExecutor executor =
-                        new FragmentExecutor(plan.remainingStages(), fragment.output(), fragment.context(), memory);
-                passes.add(new Pass(isRemoval != isInverted, columns, plan, executor, cells, scans));
+                passes.add(new Pass(
+                        isRemoval != isInverted,
+                        prepared.getColumns(),
+                        prepared.getScanPlan(),
+                        prepared.createRowExecutor(memory),
+                        cells,
+                        scans));
             }
         }
     }

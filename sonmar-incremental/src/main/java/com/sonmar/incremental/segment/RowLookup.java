@@ -1,14 +1,14 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.schema.ScanBounds;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Finds the rows of segments that may be within some bounds. Used by one thread. */
+/** Finds the rows of segments that may be within some bounds. Thread-safe. */
 final class RowLookup {
     private final ScanBounds bounds;
-    private final Map<Integer, Optional<ClusterKeys>> keysByColumn = new HashMap<>();
+    private final Map<Integer, Optional<ClusterKeys>> keysByColumn = new ConcurrentHashMap<>();
 
     RowLookup(ScanBounds bounds) {
         this.bounds = bounds;

@@ -9,7 +9,6 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.Lists;
-import com.sonmar.execution.fragment.Fragment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,14 +79,14 @@ final class SegmentRollups {
         partitionRollups = createCache((long) ((1 - CHANGE_FRACTION) * maxBytes), PARTITION_IDLE_TIMEOUT);
     }
 
-    /** Returns {@link RollupPlan#create}, whose dimensions count as more popular. */
+    /** Returns the plan of {@code scan}, whose dimensions count as more popular. */
     @Nullable
-    RollupPlan planFragment(Fragment fragment, List<Integer> columns) {
-        RollupPlan plan = RollupPlan.create(fragment, columns);
+    RollupPlan planFragment(PreparedScan scan) {
+        RollupPlan plan = scan.findRollupPlan();
         for (int column : plan == null ? List.<Integer>of() : plan.dimensions()) {
             dimensionDemands
                     .asMap()
-                    .computeIfAbsent(new TableColumn(fragment.table().id(), column), _ -> new LongAdder())
+                    .computeIfAbsent(new TableColumn(scan.getStoreTable().id(), column), _ -> new LongAdder())
                     .increment();
         }
         return plan;

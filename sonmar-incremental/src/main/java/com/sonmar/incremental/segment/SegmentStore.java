@@ -1,8 +1,8 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.ResidentRows;
@@ -106,9 +106,9 @@ final class SegmentStore implements AutoCloseable {
     }
 
     /** See {@link StoreSource#recordFragment}. */
-    boolean recordUse(Fragment fragment, List<Integer> columns, long startTime, boolean isRepeated) {
+    boolean recordUse(DeltaInput input, List<Integer> columns, long startTime, boolean isRepeated) {
         lastUseNanos = System.nanoTime();
-        return source.recordFragment(fragment, columns, startTime, isRepeated);
+        return source.recordFragment(input, columns, startTime, isRepeated);
     }
 
     /** Returns whether {@code partition} has recent times that views read, so that its eviction would soon cause a load. */

@@ -6,6 +6,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
@@ -66,6 +67,7 @@ public final class SegmentStores implements AutoCloseable {
     private final StoreContext context;
     private final Supplier<Positions> committedPositions;
     private final SegmentBudget budget;
+    private final PreparedScans preparedScans = new PreparedScans(HeapLimit.PREPARED_SCANS.getBytes());
     private final ConcurrentMap<Key, SegmentStore> stores = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile Set<Integer> ownedShards = Set.of();
@@ -100,7 +102,9 @@ public final class SegmentStores implements AutoCloseable {
         Key key = Key.create(request.cut(), request.shards());
         List<SegmentStore> found = findStores(key);
         if (found.isEmpty()
-                || !found.stream().allMatch(store -> DeltaEvaluator.hasColumns(store, request.fragment()))) {
+                || !found.stream()
+                        .allMatch(store ->
+                                DeltaEvaluator.hasColumns(store, request.input().fragment()))) {
             if (!(findNewestCut(request.cut()).orElse(null) instanceof TableCut cut)) {
                 return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
@@ -182,6 +186,7 @@ public final class SegmentStores implements AutoCloseable {
 
     /** Frees idle partitions, and those beyond the budget that were used longest ago. */
     public void evictPartitions() {
+        preparedScans.expireScans();
         evictPartitions(SCARCE_COLUMN_TIMEOUT);
     }
 
@@ -240,9 +245,9 @@ public final class SegmentStores implements AutoCloseable {
                                 && excessBytes.getAndAdd(-partition.getSizeInBytes()) > 0));
     }
 
-    private static CacheResult evaluateDelta(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
+    private CacheResult evaluateDelta(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
         try {
-            return new DeltaEvaluator(store, request, memory).computeDelta();
+            return new DeltaEvaluator(store, preparedScans, request, memory).computeDelta();
         } catch (SonmarException e) {
             if (store.isClosed() && e.getState() == SqlState.SYSTEM_ERROR) {
                 return CacheResult.of(CacheOutcome.COLD);

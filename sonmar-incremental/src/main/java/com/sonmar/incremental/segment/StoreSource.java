@@ -15,8 +15,8 @@ import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.FilterStatistics;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
@@ -162,11 +162,11 @@ final class StoreSource {
     }
 
     /**
-     * Makes the store hold {@code columns}, which {@code fragment} reads from {@code startTime} on, and counts its filters. Returns false
+     * Makes the store hold {@code columns}, which {@code input} reads from {@code startTime} on, and counts its filters. Returns false
      * instead if a query that is not repeated would add columns or times to those of repeated ones.
      */
-    boolean recordFragment(Fragment fragment, List<Integer> columns, long startTime, boolean isRepeated) {
-        filters.recordFilters(fragment);
+    boolean recordFragment(DeltaInput input, List<Integer> columns, long startTime, boolean isRepeated) {
+        filters.recordFilters(input.fragment());
         if (!isRepeated && hasRepeatedRequests) {
             return demand.includesRequest(columns, startTime);
         }
@@ -176,10 +176,7 @@ final class StoreSource {
                 && !demand.getColumns().containsAll(columns)) {
             checkObjectStore();
         }
-        demand.recordRequest(
-                columns,
-                startTime,
-                TimeColumn.fromMicros(getTable(), fragment.context().nowMicros()));
+        demand.recordRequest(columns, startTime, TimeColumn.fromMicros(getTable(), input.nowMicros()));
         if (isRepeated) {
             hasRepeatedRequests = true;
         }

@@ -83,7 +83,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             new CacheRequest.Delta(
                                     cut,
                                     cut.listShards(),
-                                    version.plan().createDeltaFragment(),
+                                    version.plan().createDeltaInput(false),
                                     List.of(),
                                     TimeRanges.NONE,
                                     null,

@@ -12,6 +12,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
@@ -187,16 +188,33 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
         if (!shift.isCheaperThanRestart()) {
             return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
         }
+        boolean isPanelReused = current.plan().panel() == target.plan().panel();
         CacheRequest.Removal removal = shift.removed().isEmpty()
                 ? null
                 : new CacheRequest.Removal(
-                        current.plan().createDeltaFragment(), new ChangeWindow(shift.removed(), positions));
-        return requestDelta(target, List.of(new ChangeWindow(shift.stable(), positions)), removal, policy, memory);
+                        current.plan().createDeltaInput(isPanelReused), new ChangeWindow(shift.removed(), positions));
+        return requestDelta(
+                target,
+                target.plan().createDeltaInput(isPanelReused),
+                List.of(new ChangeWindow(shift.stable(), positions)),
+                removal,
+                policy,
+                memory);
     }
 
     /** Returns what turns a state that has the rows of {@code windows} and of {@code removal} into that at {@code target}. */
     CacheResult requestDelta(
             IncrementalView.Version target,
+            List<ChangeWindow> windows,
+            CacheRequest.@Nullable Removal removal,
+            LoadPolicy policy,
+            MemoryBudget memory) {
+        return requestDelta(target, target.plan().createDeltaInput(false), windows, removal, policy, memory);
+    }
+
+    private CacheResult requestDelta(
+            IncrementalView.Version target,
+            DeltaInput input,
             List<ChangeWindow> windows,
             CacheRequest.@Nullable Removal removal,
             LoadPolicy policy,
@@ -207,7 +225,7 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
                 new CacheRequest.Delta(
                         target.cut(),
                         target.cut().listShards(),
-                        target.plan().createDeltaFragment(),
+                        input,
                         windows,
                         added,
                         removal,

@@ -20,6 +20,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
@@ -277,17 +278,17 @@ class SegmentStoreTest extends StoreFixture {
     void loadsMoreThanAMinuteAheadOfAMovingBound() {
         upsertRecentRows(0, 100);
         TableCut cut = tables.getCut("orders");
-        Fragment fragment = tables.planView(TOTALS, NOW).createStateFragment();
+        DeltaInput input = tables.planView(TOTALS, NOW).createDeltaInput(false);
         long bound = NOW - 120 * SECOND;
         ChangeWindow removed = new ChangeWindow(TimeRanges.of(bound - 5 * SECOND, bound), cut.positions());
 
         computeDelta(new CacheRequest.Delta(
                 cut,
                 cut.listShards(),
-                fragment,
+                input,
                 List.of(),
                 TimeRanges.NONE,
-                new CacheRequest.Removal(fragment, removed),
+                new CacheRequest.Removal(input, removed),
                 TimeRanges.NONE,
                 LoadPolicy.WAITING,
                 Medium.MEMORY));
@@ -308,7 +309,7 @@ class SegmentStoreTest extends StoreFixture {
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
             store.getLoader()
                     .prefetchTimes(
-                            new RequiredRows(TimeRanges.ALL, delta.fragment().columns(), NOW, Medium.MEMORY, true));
+                            new RequiredRows(TimeRanges.ALL, delta.input().fragment().columns(), NOW, Medium.MEMORY, true));
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(CacheResult.catchFailure(() -> computeDelta(delta)).getOutcome())
                         .isEqualTo(CacheOutcome.FAILED);

@@ -13,6 +13,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.DeltaInput;
 import com.sonmar.incremental.request.LoadPolicy;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
@@ -65,7 +66,7 @@ abstract class StoreFixture {
                 new SegmentBudget(1 << 28, 1 << 28, _ -> 0, _ -> 0));
         maintenance = new StoreMaintenance(store);
         Fragment totals = tables.planView(TOTALS, NOW).getFragment();
-        store.recordUse(totals, totals.columns(), TimeRanges.NULL_TIME, true);
+        store.recordUse(new DeltaInput.Unprepared(totals), totals.columns(), TimeRanges.NULL_TIME, true);
     }
 
     void upsertRecentRows(int firstId, int rowCount) {
@@ -127,14 +128,14 @@ abstract class StoreFixture {
     }
 
     CacheResult computeDelta(CacheRequest.Delta delta) {
-        return new DeltaEvaluator(store, delta, new MemoryBudget(1 << 26)).computeDelta();
+        return new DeltaEvaluator(store, new PreparedScans(0), delta, new MemoryBudget(1 << 26)).computeDelta();
     }
 
     static CacheRequest.Delta createNonWaitingDelta(CacheRequest.Delta delta) {
         return new CacheRequest.Delta(
                 delta.cut(),
                 delta.shards(),
-                delta.fragment(),
+                delta.input(),
                 List.of(),
                 delta.addedTimes(),
                 null,
@@ -147,7 +148,7 @@ abstract class StoreFixture {
         return new CacheRequest.Delta(
                 cut,
                 cut.listShards(),
-                plan.createStateFragment(),
+                new DeltaInput.Unprepared(plan.createStateFragment()),
                 List.of(),
                 plan.conditions().times(),
                 null,
