@@ -13,10 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * Sends a gateway's refreshes to the owners of their views. A view has an owner in each serving group; the first one
@@ -140,7 +136,8 @@ public final class CacheClient {
         }
         WorkerClient.CacheCall copy = workers.startCacheCall(
                 route.standby, request.withEffort(CacheRequest.Effort.SMALL_COPY), Attempt.FIRST);
-        if (isPendingAfter(CompletableFuture.anyOf(reply, copy.getFirstReply()), COPY_TIMEOUT) || !copy.isComplete()) {
+        if (Hedging.isPendingAfter(CompletableFuture.anyOf(reply, copy.getFirstReply()), COPY_TIMEOUT)
+                || !copy.isComplete()) {
             copy.abandonResult();
             return Optional.empty();
         }
@@ -157,27 +154,13 @@ public final class CacheClient {
     }
 
     /** Returns true once {@code owner} has answered no refresh of the table for {@code period}, and false if {@code reply} comes first or it keeps answering. */
-    private boolean awaitSilence(Member owner, long tableId, Future<?> reply, Duration period) {
+    private boolean awaitSilence(Member owner, long tableId, CompletableFuture<?> reply, Duration period) {
         Duration remaining = period;
-        for (int check = 0; check < MAX_SILENCE_CHECK_COUNT && isPendingAfter(reply, remaining); check++) {
+        for (int check = 0; check < MAX_SILENCE_CHECK_COUNT && Hedging.isPendingAfter(reply, remaining); check++) {
             remaining = period.minus(earlyHedges.measureSilence(owner, tableId));
             if (!remaining.isPositive()) {
                 return true;
             }
-        }
-        return false;
-    }
-
-    /** Returns false at once if the thread is interrupted. */
-    private static boolean isPendingAfter(Future<?> reply, Duration timeout) {
-        try {
-            reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-            return true;
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        } catch (ExecutionException _) {
-            return false;
         }
         return false;
     }

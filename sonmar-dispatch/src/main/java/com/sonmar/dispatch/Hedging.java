@@ -31,7 +31,7 @@ final class Hedging {
             Supplier<R> primary,
             BooleanSupplier needsHedge,
             Supplier<Optional<R>> hedge) {
-        if (firstReply.isDone() || !isLate(firstReply)) {
+        if (!isPendingAfter(firstReply, DELAY)) {
             return primary.get();
         }
         CompletableFuture<R> result = new CompletableFuture<>();
@@ -49,10 +49,12 @@ final class Hedging {
         }
     }
 
-    /** The reader of {@code reply} handles its failure and an interrupt, and cancels the request. */
-    private static boolean isLate(CompletableFuture<?> reply) {
+    /** Returns false at once if the thread is interrupted. The reader of {@code reply} handles that and its failure, and cancels the request. */
+    static boolean isPendingAfter(CompletableFuture<?> reply, Duration timeout) {
         try {
-            return Futures.getResult(CoarseTimeouts.completeOnTimeout(reply.handle((_, _) -> false), true, DELAY));
+            return !reply.isDone()
+                    && Futures.getResult(
+                            CoarseTimeouts.completeOnTimeout(reply.handle((_, _) -> false), true, timeout));
         } catch (SonmarException _) {
             return false;
         }

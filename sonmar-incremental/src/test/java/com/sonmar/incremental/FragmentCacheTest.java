@@ -170,7 +170,7 @@ class FragmentCacheTest {
                 "now() - t < interval '7 days'",
                 "date_trunc('month', t AT TIME ZONE 'Europe/London') = date_trunc('month', now() AT TIME ZONE 'Europe/London')"
             })
-    void deltaEvaluatesNoTimeComparison(String window) {
+    void templateAndDeltaHaveNoTimeComparison(String window) {
         assertThat(tables.planView("SELECT count(*) FROM events WHERE " + window, NOW)
                         .createDeltaInput(false)
                         .fragment()
@@ -178,6 +178,12 @@ class FragmentCacheTest {
                 .singleElement()
                 .extracting("predicate")
                 .isEqualTo(Expressions.TRUE);
+        assertThat(tables.planView("SELECT count(*) FROM events WHERE " + window, NOW + 40 * 86_400 * SECOND)
+                        .panel()
+                        .getTemplate())
+                .isEqualTo(tables.planView("SELECT count(*) FROM events WHERE " + window, NOW)
+                        .panel()
+                        .getTemplate());
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What stays the same when a panel's window moves: its aggregating fragment without the cut, the bounds of the time column, and the
- * conjuncts that compare that column with a constant.
+ * conjuncts that only limit that column to a range.
  *
  * @param hasWindow whether there were such conjuncts
  */
@@ -42,7 +43,14 @@ public record PanelTemplate(Fragment fragment, boolean hasWindow) {
                 int scanColumn = fragment.columns().indexOf(timeColumn);
                 List<Expression> others = new ArrayList<>();
                 for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-                    if (findTrueTimes(conjunct, scanColumn) instanceof TimeRanges trueTimes) {
+                    TimeRanges trueTimes = findTrueTimes(conjunct, scanColumn);
+                    if (trueTimes == null
+                            && scanColumn >= 0
+                            && ColumnMapping.readsOnly(conjunct, scanColumn, scanColumn + 1)) {
+                        trueTimes =
+                                invertConjunct(Expressions.remapColumns(conjunct, _ -> timeColumn), fragment, times);
+                    }
+                    if (trueTimes != null) {
                         times = times.intersect(trueTimes);
                         hasWindow = true;
                     } else {
@@ -86,6 +94,27 @@ public record PanelTemplate(Fragment fragment, boolean hasWindow) {
             case GREATER_OR_EQUAL -> TimeRanges.of(time, TimeRanges.MAX_TIME);
             case EQUAL, NOT_EQUAL -> null;
         };
+    }
+
+    /**
+     * Returns one bounded range in which {@code conjunct} holds, and outside which it holds at none of {@code times}; null if none is known.
+     * {@code conjunct} reads the time column by the table's number.
+     */
+    private static @Nullable TimeRanges invertConjunct(Expression conjunct, Fragment fragment, TimeRanges times) {
+        if (!(TimeConditions.Condition.match(conjunct, fragment) instanceof TimeConditions.Condition condition)) {
+            return null;
+        }
+        TimeRanges admitted = times.intersect(condition.trueTimes());
+        if (admitted.isEmpty()) {
+            return null;
+        }
+        long start = admitted.getStart(0);
+        long end = admitted.getEnd(admitted.getRangeCount() - 1);
+        TimeRanges range = TimeRanges.of(start, end);
+        return (start > TimeRanges.MIN_TIME || end < TimeRanges.MAX_TIME)
+                        && condition.retainTrueTimes(range).equals(range)
+                ? range
+                : null;
     }
 
     private static FragmentOutput replaceContext(FragmentOutput output, EvaluationContext context) {

@@ -308,8 +308,8 @@ class SegmentStoreTest extends StoreFixture {
 
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
             store.getLoader()
-                    .prefetchTimes(
-                            new RequiredRows(TimeRanges.ALL, delta.input().fragment().columns(), NOW, Medium.MEMORY, true));
+                    .prefetchTimes(new RequiredRows(
+                            TimeRanges.ALL, delta.input().fragment().columns(), NOW, Medium.MEMORY, true));
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(CacheResult.catchFailure(() -> computeDelta(delta)).getOutcome())
                         .isEqualTo(CacheOutcome.FAILED);
