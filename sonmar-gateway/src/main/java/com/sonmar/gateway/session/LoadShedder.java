@@ -1,33 +1,45 @@
 package com.sonmar.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.GatewaySettings;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the excess of normally fast queries while the {@link OverloadDetector} reports an overload. The others start at once, as many
- * as end within a quarter of the overload's latency by Little's law, or more while most of them end sooner. Slow queries wait in {@link QueryAdmission} instead. Thread-safe.
+ * Refuses the excess of interactive queries: those whose shape has been fast, or whose clients have timed out in the queue. {@link LateQueries}
+ * refuses the shapes that the cluster does not serve in time. While the {@link OverloadDetector} reports an overload, only as many of the others start
+ * as end within a quarter of the overload's latency by Little's law, or more while most of them end sooner. Other queries wait in
+ * {@link QueryAdmission} instead. Thread-safe.
  */
 public final class LoadShedder {
     private static final long FAST_QUERY_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** A query that has run this long stops counting, or a few stalled shapes would displace all others. */
-    private static final long STALLED_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A query that has run this long counts only against its own shape, or a few stalled shapes would displace all others. */
+    private static final long LATE_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A query that is canceled in the queue after this long has reached its client's timeout. */
+    private static final long MIN_CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final int MIN_RUNNING_COUNT = 64;
-    private static final int SHAPE_TABLE_SIZE = 1 << 16;
+    private static final int MAX_SHAPE_COUNT = 1 << 14;
 
     private final boolean isEnabled;
     private final double targetSeconds;
     private final Ticker clock;
     private final OverloadDetector detector;
+    private final LateQueries lateQueries;
     private final SequencedSet<Ticket> runningTickets = new LinkedHashSet<>();
 
-    /** A direct-mapped table of the shapes that have been fast. */
-    private final long[] fastShapes = new long[SHAPE_TABLE_SIZE];
+    /** By their hashes, in the order of their last use. */
+    private final SequencedMap<Long, LateQueries.Shape> interactiveShapes = new LinkedHashMap<>(16, 0.75f, true);
 
     private int pendingCount;
 
@@ -37,16 +49,28 @@ public final class LoadShedder {
         isEnabled = overloadLatency.isPositive();
         targetSeconds = overloadLatency.toNanos() / 4e9;
         detector = new OverloadDetector(overloadLatency.toNanos(), clock.read());
+        lateQueries = new LateQueries(clock.read());
     }
 
-    private static int getShapeIndex(long shapeHash) {
-        return Math.floorMod(Long.hashCode(shapeHash), SHAPE_TABLE_SIZE);
+    private void addShape(long shapeHash, long firstSeenNanos) {
+        interactiveShapes.computeIfAbsent(shapeHash, _ -> lateQueries.new Shape(firstSeenNanos));
+        if (interactiveShapes.size() > MAX_SHAPE_COUNT) {
+            interactiveShapes.pollFirstEntry();
+        }
     }
 
-    private void checkCapacity(long nowNanos) {
+    private void advanceTime(long nowNanos) {
+        while (!runningTickets.isEmpty() && nowNanos - runningTickets.getFirst().startNanos > LATE_QUERY_NANOS) {
+            requireNonNull(runningTickets.removeFirst().shape).addLateQueries(1);
+        }
         detector.advanceTime(nowNanos, pendingCount);
-        while (!runningTickets.isEmpty() && nowNanos - runningTickets.getFirst().startNanos > STALLED_QUERY_NANOS) {
-            runningTickets.removeFirst();
+        lateQueries.advanceTime(nowNanos);
+    }
+
+    private void checkCapacity(LateQueries.Shape shape, long nowNanos) {
+        advanceTime(nowNanos);
+        if (shape.refusesArrival(nowNanos)) {
+            throw createLateShapeRefusal();
         }
         if (detector.isOverloaded()
                 && runningTickets.size()
@@ -59,46 +83,91 @@ public final class LoadShedder {
         }
     }
 
+    private static SonmarException createLateShapeRefusal() {
+        return SqlState.INSUFFICIENT_RESOURCES.toException(
+                "the cluster is overloaded, and an earlier query of this shape has run for over %d ms; retry later",
+                Duration.ofNanos(LATE_QUERY_NANOS).toMillis());
+    }
+
     /** The current query of one session. */
     final class Ticket {
         private long startNanos;
-        private boolean isCounted;
+
+        /** Null unless an interactive query has been admitted. */
+        private LateQueries.@Nullable Shape shape;
 
         /** Throws SQLSTATE 53000 to refuse the query. A call for a query that has been admitted does nothing. */
         void startQuery(long shapeHash) {
-            if (isCounted || !isEnabled) {
+            if (shape != null || !isEnabled) {
                 return;
             }
             synchronized (LoadShedder.this) {
                 startNanos = clock.read();
-                if (fastShapes[getShapeIndex(shapeHash)] == shapeHash) {
-                    checkCapacity(startNanos);
-                    isCounted = true;
+                if (interactiveShapes.get(shapeHash) instanceof LateQueries.Shape known) {
+                    checkCapacity(known, startNanos);
+                    shape = known;
                     pendingCount++;
                     runningTickets.add(this);
                 }
             }
         }
 
-        void recordSuccess(long shapeHash) {
+        /** Waits until {@code permit} is granted, or throws SQLSTATE 53000 like {@link #checkQueuedQuery}. */
+        void awaitPermit(QueryAdmission.Permit permit) {
+            try {
+                permit.waitUntilGranted(this::checkQueuedQuery);
+            } catch (SonmarException e) {
+                if (e.getState() == SqlState.QUERY_CANCELED) {
+                    recordQueueCancellation(permit.getShapeHash());
+                }
+                throw e;
+            }
+        }
+
+        /** Throws SQLSTATE 53000 to refuse a query that has not started. The older its time literals become, the more rows it reads. */
+        void checkQueuedQuery() {
             synchronized (LoadShedder.this) {
                 long nowNanos = clock.read();
-                if (isCounted) {
-                    detector.advanceTime(nowNanos, pendingCount);
+                advanceTime(nowNanos);
+                if (shape != null && !runningTickets.contains(this) && shape.refusesLateQuery(nowNanos)) {
+                    throw createLateShapeRefusal();
+                }
+            }
+        }
+
+        void recordQueueCancellation(long shapeHash) {
+            synchronized (LoadShedder.this) {
+                if (isEnabled && clock.read() - startNanos >= MIN_CLIENT_TIMEOUT_NANOS) {
+                    addShape(shapeHash, startNanos);
+                }
+            }
+        }
+
+        void recordSuccess(long shapeHash) {
+            if (!isEnabled) {
+                return;
+            }
+            synchronized (LoadShedder.this) {
+                long nowNanos = clock.read();
+                if (shape instanceof LateQueries.Shape answered) {
+                    advanceTime(nowNanos);
                     detector.recordAnswer(nowNanos - startNanos);
+                    answered.recordAnswer();
                 } else if (nowNanos - startNanos < FAST_QUERY_NANOS) {
-                    fastShapes[getShapeIndex(shapeHash)] = shapeHash;
+                    addShape(shapeHash, startNanos);
                 }
                 endQuery();
             }
         }
 
         void endQuery() {
-            if (isCounted) {
+            if (shape instanceof LateQueries.Shape ended) {
                 synchronized (LoadShedder.this) {
-                    isCounted = false;
+                    shape = null;
                     pendingCount--;
-                    runningTickets.remove(this);
+                    if (!runningTickets.remove(this)) {
+                        ended.addLateQueries(-1);
+                    }
                 }
             }
         }

@@ -199,7 +199,7 @@ final class PlannedStatement implements SessionStatement {
             if (!permit.isGranted()) {
                 // The cut of an earlier Describe would age in the queue.
                 session.getCuts().releaseSharedCut();
-                permit.waitUntilGranted();
+                session.getLoadTicket().awaitPermit(permit);
             }
             RefreshStage.ADMISSION.recordSince(startNanos);
             StatementResult result = readAtCut(parameters, startNanos);

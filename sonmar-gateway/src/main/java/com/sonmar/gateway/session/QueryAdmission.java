@@ -187,10 +187,18 @@ public final class QueryAdmission {
             return granted.getCount() == 0;
         }
 
-        void waitUntilGranted() {
+        long getShapeHash() {
+            return shapeHash;
+        }
+
+        /** {@code check} runs periodically, and may throw to end the wait. */
+        void waitUntilGranted(Runnable check) {
             try {
                 while (!granted.await(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
                     grantPermits(shapeHash);
+                    if (!isGranted()) {
+                        check.run();
+                    }
                 }
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);

@@ -1,6 +1,8 @@
 package com.sonmar.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.ArrayListMultimap;
@@ -15,7 +17,9 @@ import org.junit.jupiter.api.Test;
 /** A simulated cluster answers queries in their order of arrival. Rates are in queries a millisecond. */
 class LoadShedderTest {
     private static final long PANEL_SHAPE = 7;
+    private static final long COSTLY_SHAPE = 8;
     private static final int CAPACITY = 2;
+    private static final int STARVED_QUERIES_PER_SECOND = 100;
 
     private long nowNanos;
     private final LoadShedder shedder = new LoadShedder(Duration.ofMillis(500), new Ticker() {
@@ -25,6 +29,7 @@ class LoadShedderTest {
         }
     });
     private final Deque<LoadShedder.Ticket> backlog = new ArrayDeque<>();
+    private final Deque<LoadShedder.Ticket> starvedTickets = new ArrayDeque<>();
 
     private record Counts(int answerCount, int refusalCount) {}
 
@@ -92,6 +97,76 @@ class LoadShedderTest {
             ticketsByEndMillis.removeAll(millis).forEach(ticket -> ticket.recordSuccess(PANEL_SHAPE));
         }
         assertThat(lastRefusalMillis).isLessThan(5000);
+    }
+
+    @Test
+    void starvedShapeIsRefusedUntilItsEarlierQueriesEnd() {
+        learnShape(COSTLY_SHAPE);
+        runLoad(30, 1, CAPACITY);
+        assertThat(runStarvedLoad(10)).isZero();
+        runStarvedLoad(3);
+        assertThat(runStarvedLoad(20)).isEqualTo(20 * STARVED_QUERIES_PER_SECOND);
+        starvedTickets.forEach(ticket -> ticket.recordSuccess(COSTLY_SHAPE));
+        assertThatNoException().isThrownBy(() -> shedder.new Ticket().startQuery(COSTLY_SHAPE));
+    }
+
+    @Test
+    void queuedQueriesOfAStarvedShapeAreRefused() {
+        learnShape(COSTLY_SHAPE);
+        runLoad(30, 1, CAPACITY);
+        runStarvedLoad(5);
+        assertThatNoException().isThrownBy(starvedTickets.getFirst()::checkQueuedQuery);
+        runStarvedLoad(8);
+        assertThatThrownBy(starvedTickets.getFirst()::checkQueuedQuery).hasMessageContaining("overloaded");
+    }
+
+    @Test
+    void starvedShapeOfAColdStartIsNotRefusedFor30Seconds() {
+        learnShape(COSTLY_SHAPE);
+        assertThat(runStarvedLoad(29)).isZero();
+        assertThat(runStarvedLoad(2)).isPositive();
+    }
+
+    @Test
+    void shapeThatHasNeverBeenFastWaitsUntilAClientTimesOutInTheQueue() {
+        assertThat(runStarvedLoad(40)).isZero();
+        starvedTickets.getFirst().recordQueueCancellation(COSTLY_SHAPE);
+        runStarvedLoad(13);
+        assertThat(runStarvedLoad(1)).isEqualTo(STARVED_QUERIES_PER_SECOND);
+    }
+
+    @Test
+    void refusalsEndWithTheBacklogAlthoughOneShapeStaysLate() {
+        learnShape(COSTLY_SHAPE);
+        runLoad(30, 1, CAPACITY);
+        runStarvedLoad(15);
+        starvedTickets.stream().skip(1).forEach(LoadShedder.Ticket::endQuery);
+        runLoad(3, 1, CAPACITY);
+        assertThat(runStarvedLoad(1)).isZero();
+    }
+
+    private void learnShape(long shapeHash) {
+        LoadShedder.Ticket ticket = shedder.new Ticket();
+        ticket.startQuery(shapeHash);
+        ticket.recordSuccess(shapeHash);
+    }
+
+    /** Adds queries that never end to a load that is served without a refusal, and returns how many of those are refused. */
+    private int runStarvedLoad(int seconds) {
+        int refusalCount = 0;
+        for (int second = 0; second < seconds; second++) {
+            for (int index = 0; index < STARVED_QUERIES_PER_SECOND; index++) {
+                LoadShedder.Ticket ticket = shedder.new Ticket();
+                try {
+                    ticket.startQuery(COSTLY_SHAPE);
+                    starvedTickets.add(ticket);
+                } catch (SonmarException _) {
+                    refusalCount++;
+                }
+            }
+            assertThat(runLoad(1, 1, CAPACITY)).isEqualTo(new Counts(1000, 0));
+        }
+        return refusalCount;
     }
 
     private Counts runLoad(int seconds, int arrivalRate, int capacity) {

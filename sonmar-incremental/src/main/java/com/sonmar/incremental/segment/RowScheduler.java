@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,9 @@ public final class RowScheduler implements AutoCloseable {
     /** Handing a job to other threads costs about as much as scanning a tenth of this many rows. */
     private static final long MAX_INLINE_COST = 500_000;
 
+    /** A larger job runs inline only while cores are idle, since nothing preempts it for the cheaper ones behind it. */
+    private static final long MAX_UNQUEUED_COST = 40_000;
+
     /** Work that every refresh waits for must not queue behind their scans, unless other threads can share it. */
     private static final long MAX_INLINE_SHARED_COST = (long) WRITE_COST * SegmentWriter.MAX_ROW_COUNT / 2;
 
@@ -44,6 +48,7 @@ public final class RowScheduler implements AutoCloseable {
     private final int maxThreadCount =
             HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
     private final int usualThreadCount = Math.min(maxThreadCount, 8 + maxThreadCount / 8);
+    private final Semaphore inlinePermits = new Semaphore(Math.ceilDiv(maxThreadCount, 2));
     private int backgroundJobCount;
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
@@ -63,9 +68,17 @@ public final class RowScheduler implements AutoCloseable {
      * @param cost of all tasks together, in scanned rows
      */
     <T> List<T> runTasks(long cost, List<Supplier<T>> tasks) {
-        return cost <= MAX_INLINE_COST
-                ? runInline(tasks)
-                : runInPool(cost > MAX_FOREGROUND_COST ? background : foreground, cost, tasks);
+        if (cost <= MAX_UNQUEUED_COST) {
+            return runInline(tasks);
+        }
+        if (cost <= MAX_INLINE_COST && foreground.getQueue().isEmpty() && inlinePermits.tryAcquire()) {
+            try {
+                return runInline(tasks);
+            } finally {
+                inlinePermits.release();
+            }
+        }
+        return runInPool(cost > MAX_FOREGROUND_COST ? background : foreground, cost, tasks);
     }
 
     /** Like {@link #runTasks}, for work that every refresh of a table waits for. */

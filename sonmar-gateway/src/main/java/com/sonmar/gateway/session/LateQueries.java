@@ -1,0 +1,115 @@
+package com.sonmar.gateway.session;
+
+import java.time.Duration;
+
+/**
+ * Decides which shapes a gateway refuses while the cluster lacks the capacity for some of them. Workers run the cheapest work first, so
+ * the costliest shapes become late, and their queries would take all of the clients' connections. One query of each such shape
+ * keeps running, and its end admits the shape again. See journal/backlog.md. Not thread-safe.
+ */
+final class LateQueries {
+    private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Fewer late queries take few connections. */
+    private static final int MIN_LATE_COUNT = 64;
+
+    /** The backlog of a failover ends sooner. As many windows without a backlog end the overload. */
+    private static final int MIN_CONGESTED_WINDOW_COUNT = 10;
+
+    /** A backlog that is below this fraction of its peak is draining. */
+    private static final double MIN_FRACTION_OF_PEAK = 0.9;
+
+    /** With fewer answers for each arrival, the queries wait for a node and not for CPU time. */
+    private static final double MIN_ANSWERED_FRACTION = 0.25;
+
+    /** A newer shape may be part of a cold start, whose backlog ends by itself. */
+    private static final long MIN_SHAPE_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private long windowStartNanos;
+    private long windowIndex;
+    private int arrivalCount;
+    private int answerCount;
+    private int refusalCount;
+    private int lateCount;
+    private int peakLateCount;
+    private int congestedWindowCount;
+    private int calmWindowCount;
+
+    LateQueries(long nowNanos) {
+        windowStartNanos = nowNanos;
+    }
+
+    void advanceTime(long nowNanos) {
+        long windowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
+        if (windowCount == 0) {
+            return;
+        }
+        if (lateCount + refusalCount / windowCount < MIN_LATE_COUNT) {
+            calmWindowCount = (int) Math.min(calmWindowCount + windowCount, MIN_CONGESTED_WINDOW_COUNT);
+            if (calmWindowCount == MIN_CONGESTED_WINDOW_COUNT) {
+                congestedWindowCount = 0;
+                peakLateCount = 0;
+            }
+        } else {
+            calmWindowCount = 0;
+            peakLateCount = Math.max(peakLateCount, lateCount);
+            if (lateCount >= MIN_FRACTION_OF_PEAK * peakLateCount
+                    && answerCount > MIN_ANSWERED_FRACTION * arrivalCount) {
+                congestedWindowCount = Math.min(congestedWindowCount + 1, MIN_CONGESTED_WINDOW_COUNT);
+            }
+        }
+        windowStartNanos = nowNanos;
+        windowIndex += windowCount;
+        arrivalCount = 0;
+        answerCount = 0;
+        refusalCount = 0;
+    }
+
+    /** The queries of one statement shape. */
+    final class Shape {
+        private final long firstSeenNanos;
+        private int shapeLateCount;
+        private long lastAnswerWindowIndex;
+        private int currentAnswerCount;
+        private int previousAnswerCount;
+
+        Shape(long firstSeenNanos) {
+            this.firstSeenNanos = firstSeenNanos;
+        }
+
+        /** Counts an arrival, and returns whether it is refused: a shape that is mostly answered in time is not. */
+        boolean refusesArrival(long nowNanos) {
+            arrivalCount++;
+            rotateAnswerCounts();
+            return shapeLateCount > Math.max(currentAnswerCount, previousAnswerCount) && refusesLateQuery(nowNanos);
+        }
+
+        /** Returns whether a late query that has not started is refused. */
+        boolean refusesLateQuery(long nowNanos) {
+            boolean isRefused = congestedWindowCount == MIN_CONGESTED_WINDOW_COUNT
+                    && calmWindowCount == 0
+                    && nowNanos - firstSeenNanos >= MIN_SHAPE_AGE_NANOS;
+            refusalCount += isRefused ? 1 : 0;
+            return isRefused;
+        }
+
+        void addLateQueries(int difference) {
+            shapeLateCount += difference;
+            lateCount += difference;
+        }
+
+        void recordAnswer() {
+            answerCount++;
+            rotateAnswerCounts();
+            currentAnswerCount++;
+        }
+
+        private void rotateAnswerCounts() {
+            if (lastAnswerWindowIndex != windowIndex) {
+                previousAnswerCount = lastAnswerWindowIndex == windowIndex - 1 ? currentAnswerCount : 0;
+                currentAnswerCount = 0;
+                lastAnswerWindowIndex = windowIndex;
+            }
+        }
+    }
+}
