@@ -23,7 +23,7 @@ final class LateQueries {
     private static final double MIN_ANSWERED_FRACTION = 0.25;
 
     /** A newer shape may be part of a cold start, whose backlog ends by itself. */
-    private static final long MIN_SHAPE_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long MIN_SHAPE_AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
     private long windowStartNanos;
     private long windowIndex;

@@ -102,7 +102,7 @@ class LoadShedderTest {
     @Test
     void starvedShapeIsRefusedUntilItsEarlierQueriesEnd() {
         learnShape(COSTLY_SHAPE);
-        runLoad(30, 1, CAPACITY);
+        runLoad(60, 1, CAPACITY);
         assertThat(runStarvedLoad(10)).isZero();
         runStarvedLoad(3);
         assertThat(runStarvedLoad(20)).isEqualTo(20 * STARVED_QUERIES_PER_SECOND);
@@ -113,7 +113,7 @@ class LoadShedderTest {
     @Test
     void queuedQueriesOfAStarvedShapeAreRefused() {
         learnShape(COSTLY_SHAPE);
-        runLoad(30, 1, CAPACITY);
+        runLoad(60, 1, CAPACITY);
         runStarvedLoad(5);
         assertThatNoException().isThrownBy(starvedTickets.getFirst()::checkQueuedQuery);
         runStarvedLoad(8);
@@ -121,15 +121,15 @@ class LoadShedderTest {
     }
 
     @Test
-    void starvedShapeOfAColdStartIsNotRefusedFor30Seconds() {
+    void starvedShapeOfAColdStartIsNotRefusedForAMinute() {
         learnShape(COSTLY_SHAPE);
-        assertThat(runStarvedLoad(29)).isZero();
+        assertThat(runStarvedLoad(59)).isZero();
         assertThat(runStarvedLoad(2)).isPositive();
     }
 
     @Test
     void shapeThatHasNeverBeenFastWaitsUntilAClientTimesOutInTheQueue() {
-        assertThat(runStarvedLoad(40)).isZero();
+        assertThat(runStarvedLoad(70)).isZero();
         starvedTickets.getFirst().recordQueueCancellation(COSTLY_SHAPE);
         runStarvedLoad(13);
         assertThat(runStarvedLoad(1)).isEqualTo(STARVED_QUERIES_PER_SECOND);
@@ -138,7 +138,7 @@ class LoadShedderTest {
     @Test
     void refusalsEndWithTheBacklogAlthoughOneShapeStaysLate() {
         learnShape(COSTLY_SHAPE);
-        runLoad(30, 1, CAPACITY);
+        runLoad(60, 1, CAPACITY);
         runStarvedLoad(15);
         starvedTickets.stream().skip(1).forEach(LoadShedder.Ticket::endQuery);
         runLoad(3, 1, CAPACITY);

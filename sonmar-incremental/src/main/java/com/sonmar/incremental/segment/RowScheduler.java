@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +50,7 @@ public final class RowScheduler implements AutoCloseable {
             HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
     private final int usualThreadCount = Math.min(maxThreadCount, 8 + maxThreadCount / 8);
     private final Semaphore inlinePermits = new Semaphore(Math.ceilDiv(maxThreadCount, 2));
+    private final AtomicInteger shortJobCount = new AtomicInteger();
     private int backgroundJobCount;
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
@@ -78,7 +80,16 @@ public final class RowScheduler implements AutoCloseable {
                 inlinePermits.release();
             }
         }
-        return runInPool(cost > MAX_FOREGROUND_COST ? background : foreground, cost, tasks);
+        if (cost > MAX_FOREGROUND_COST) {
+            // Threads of low priority still get a third of saturated cores, which would answer many refreshes.
+            return runInPool(shortJobCount.get() > 2 * usualThreadCount ? foreground : background, cost, tasks);
+        }
+        shortJobCount.incrementAndGet();
+        try {
+            return runInPool(foreground, cost, tasks);
+        } finally {
+            shortJobCount.decrementAndGet();
+        }
     }
 
     /** Like {@link #runTasks}, for work that every refresh of a table waits for. */
