@@ -1,9 +1,11 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.concurrent.Carriers;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -18,12 +20,16 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the cache's work on rows, shortest job first. Long jobs have threads of low priority, so that the operating system
- * preempts them for refreshes. Neither shares a thread with scans. Thread-safe.
+ * preempts them for refreshes. Neither shares a thread with scans. On saturated cores, the costliest jobs get only the time
+ * that the others leave; see journal/backlog.md. Thread-safe.
  */
 public final class RowScheduler implements AutoCloseable {
     /** Writing a row to a segment costs about as much as scanning this many. */
@@ -46,6 +52,9 @@ public final class RowScheduler implements AutoCloseable {
     /** So many long jobs wait only while many views start, and then no refresh needs the cores that they usually leave free. */
     private static final int MIN_BACKLOG_JOB_COUNT = 24;
 
+    private static final int MAX_QUEUED_THREADS_PER_CARRIER = 4;
+    private static final long PAUSE_NANOS = Duration.ofMillis(2).toNanos();
+
     private final int maxThreadCount =
             HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
     private final int usualThreadCount = Math.min(maxThreadCount, 8 + maxThreadCount / 8);
@@ -59,7 +68,16 @@ public final class RowScheduler implements AutoCloseable {
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
     private final SegmentRollups rollups = new SegmentRollups(HeapLimit.SEGMENT_ROLLUPS.getBytes());
 
+    private final AtomicInteger pausedThreadCount = new AtomicInteger();
+    private final BooleanSupplier hasCarrierBacklog;
+
     public RowScheduler() {
+        this(() -> Carriers.hasBacklog(MAX_QUEUED_THREADS_PER_CARRIER));
+    }
+
+    /** {@code hasCarrierBacklog} returns whether virtual threads wait for the cores. */
+    RowScheduler(BooleanSupplier hasCarrierBacklog) {
+        this.hasCarrierBacklog = hasCarrierBacklog;
         foreground = createPool("view-", Thread.NORM_PRIORITY);
         background = createPool("view-start-", Thread.MIN_PRIORITY + 1);
     }
@@ -133,6 +151,25 @@ public final class RowScheduler implements AutoCloseable {
         }
     }
 
+    /**
+     * Virtual threads read the log and run the cheap refreshes. The operating system would give them only half of saturated cores,
+     * so three quarters of the foreground threads wait for them between two tasks.
+     */
+    private void yieldToCarriers() {
+        while (foreground.getQueue().peek() instanceof RankedTask<?> next
+                && next.rank > 0
+                && hasCarrierBacklog.getAsBoolean()) {
+            boolean mayPause = pausedThreadCount.incrementAndGet() <= usualThreadCount * 3 / 4;
+            if (mayPause) {
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+            pausedThreadCount.decrementAndGet();
+            if (!mayPause) {
+                return;
+            }
+        }
+    }
+
     private <T> List<T> runInPool(ThreadPoolExecutor pool, long rank, List<Supplier<T>> tasks) {
         List<RankedTask<T>> futures = tasks.stream()
                 .map(task -> new RankedTask<>(task, rank, nextSequence.getAndIncrement()))
@@ -171,7 +208,14 @@ public final class RowScheduler implements AutoCloseable {
                 1,
                 TimeUnit.MINUTES,
                 new PriorityBlockingQueue<>(),
-                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory());
+                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory()) {
+            @Override
+            protected void afterExecute(Runnable task, @Nullable Throwable failure) {
+                if (this == foreground) {
+                    yieldToCarriers();
+                }
+            }
+        };
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }
