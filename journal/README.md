@@ -104,6 +104,7 @@ Each file here records one design decision: the problem, the options with their 
 
 - [overload](overload.md): The admission queue, and what overloaded a cluster after restarts.
 - [load-shedding](load-shedding.md): Which queries a gateway refuses under overload.
+- [backlog](backlog.md): Why saturated workers failed cheap panels too, and which panels give way.
 - [large-queries](large-queries.md): How large queries queue, and leave CPU and memory to refreshes.
 - [query-isolation](query-isolation.md): How one query could end a node, and the limits that prevent it.
 - [memory-budget](memory-budget.md): One budget for the heap of a node, and why its accounts cannot deadlock.

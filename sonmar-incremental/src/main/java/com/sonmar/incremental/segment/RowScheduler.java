@@ -202,20 +202,25 @@ public final class RowScheduler implements AutoCloseable {
     }
 
     private ThreadPoolExecutor createPool(String name, int priority) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                usualThreadCount,
-                usualThreadCount,
-                1,
-                TimeUnit.MINUTES,
-                new PriorityBlockingQueue<>(),
-                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory()) {
-            @Override
-            protected void afterExecute(Runnable task, @Nullable Throwable failure) {
-                if (this == foreground) {
-                    yieldToCarriers();
-                }
-            }
-        };
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(
+                        usualThreadCount,
+                        usualThreadCount,
+                        1,
+                        TimeUnit.MINUTES,
+                        new PriorityBlockingQueue<>(),
+                        Thread.ofPlatform()
+                                .name(name, 0)
+                                .daemon()
+                                .priority(priority)
+                                .factory()) {
+                    @Override
+                    protected void afterExecute(Runnable task, @Nullable Throwable failure) {
+                        if (this == foreground) {
+                            yieldToCarriers();
+                        }
+                    }
+                };
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -49,7 +49,9 @@ class RowSchedulerTest {
 
             taskPermits.release(JOB_COUNT);
             jobs.awaitCompletion();
-            assertThat(jobThreads).hasSize(2).allMatch(thread -> thread.getName().matches("view-\\d+"));
+            assertThat(jobThreads)
+                    .hasSize(2)
+                    .allMatch(thread -> thread.getName().matches("view-\\d+"));
         }
     }
 
