@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A Parquet data file in one snapshot. Locations are never reused, so a path identifies the content.
  *
  * @param rowCount includes deleted rows
- * @param shard the only shard whose rows a keyed table's file holds; {@link #ANY_SHARD} for an append-only table
+ * @param shard the only shard whose rows the file holds, or {@link #ANY_SHARD}, which no file of a keyed table has
  * @param day the UTC day of every row's time, in days since 1970; null if the rows do not share one
  * @param sortRange the values of {@link StoredColumns#findSortColumn}; empty if the table or the file has none
  */

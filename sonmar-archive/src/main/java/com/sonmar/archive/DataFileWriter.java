@@ -87,12 +87,12 @@ public final class DataFileWriter {
     /**
      * Creates a writer, which needs about twice {@code maxBufferBytes} of heap.
      *
-     * @param shard the shard of all rows of a keyed table, or {@link ArchiveFile#ANY_SHARD}
+     * @param shard the shard of all rows or, unless the table is keyed, {@link ArchiveFile#ANY_SHARD}
      */
     public DataFileWriter(
             ObjectStore store, ObjectLocations locations, TableDefinition table, int shard, long maxBufferBytes) {
         checkArgument(
-                table.isKeyed() == (shard != ArchiveFile.ANY_SHARD),
+                !table.isKeyed() || shard != ArchiveFile.ANY_SHARD,
                 "invalid shard %s for table %s",
                 shard,
                 table.name());
@@ -311,14 +311,16 @@ public final class DataFileWriter {
             rowCount += rowGroup.rows().length;
         }
         byte[] bytes = writer.finishFile();
-        String location = locations.getDataLocation(UUID.randomUUID(), shard);
+        // Compaction merges only files of one shard, which would leave a small file for each.
+        int fileShard = table.isKeyed() || rowCount >= SMALL_FILE_ROW_COUNT ? shard : ArchiveFile.ANY_SHARD;
+        String location = locations.getDataLocation(UUID.randomUUID(), fileShard);
         uploads.add(Caches.IO_EXECUTOR.submit(() -> store.write(location, bytes)));
         files.add(new WrittenFile(
                 new ArchiveFile(
                         location,
                         bytes.length,
                         rowCount,
-                        shard,
+                        fileShard,
                         plan.day(),
                         getSortRange(writer.getStatistics()),
                         null),

@@ -103,7 +103,7 @@ final class TieringRound {
                     spreadPeriod);
             shards.awaitCompletion();
         }
-        context.writerPool().runJobs(groupSmallSlices(), this::writeSlice, files::addAll);
+        context.writerPool().runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), files::addAll);
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 
@@ -152,12 +152,12 @@ final class TieringRound {
                 blocks.addAll(newBlocks);
                 while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT) {
                     List<ChangeBlock> slice = removeFirstSlice(blocks);
-                    writes.addLast(context.writerPool().submitJob(() -> writeSlice(slice)));
+                    writes.addLast(context.writerPool().submitJob(() -> writeSlice(slice, range.shard())));
                     awaitWrites(writes, MAX_PENDING_SLICE_COUNT);
                 }
             });
-            if (ChangeBlock.countRows(blocks) >= MIN_JOB_ROW_COUNT) {
-                writes.addLast(context.writerPool().submitJob(() -> writeSlice(blocks)));
+            if (ChangeBlock.countRows(blocks) >= MIN_JOB_ROW_COUNT || !writes.isEmpty()) {
+                writes.addLast(context.writerPool().submitJob(() -> writeSlice(blocks, range.shard())));
             } else if (!blocks.isEmpty()) {
                 smallSlices.add(blocks);
             }
@@ -219,8 +219,8 @@ final class TieringRound {
         return jobs;
     }
 
-    private List<WrittenFile> writeSlice(List<ChangeBlock> slice) {
-        DataFileWriter writer = context.createWriter(locations, table, ArchiveFile.ANY_SHARD);
+    private List<WrittenFile> writeSlice(List<ChangeBlock> slice, int shard) {
+        DataFileWriter writer = context.createWriter(locations, table, shard);
         slice.forEach(block -> writer.appendEncodedRows(block.openChanges(table).rows()));
         return writer.finishFiles();
     }
