@@ -9,6 +9,7 @@ import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ResidentRows;
+import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
@@ -71,6 +72,10 @@ public final class WorkerProtocol {
     /** Makes the worker send checkpoints, and returns their number once they have arrived. */
     public static final RpcMethod<ViewTransfer, Integer> SEND_VIEWS =
             new RpcMethod<>("worker.send-views", ViewTransfer.class, Integer.class);
+
+    /** From a worker that loads rows. */
+    public static final RpcMethod<PartitionPeers.Request, PartitionPeers.Reply> COPY_PARTITIONS =
+            new RpcMethod<>("worker.copy-partitions", PartitionPeers.Request.class, PartitionPeers.Reply.class);
 
     private WorkerProtocol() {}
 

@@ -20,6 +20,7 @@ import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableSnapshots;
+import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
 import com.sonmar.incremental.segment.StoreContext;
@@ -149,6 +150,11 @@ public final class FragmentCache implements AutoCloseable {
     /** See {@link SegmentStores#describeRows}. */
     public List<ResidentRows> describeRows() {
         return stores.describeRows();
+    }
+
+    /** See {@link SegmentStores#copyPartitions}. */
+    public PartitionPeers.Reply copyPartitions(PartitionPeers.Request request) {
+        return stores.copyPartitions(request);
     }
 
     /** See {@link SegmentStores#loadRows}. */

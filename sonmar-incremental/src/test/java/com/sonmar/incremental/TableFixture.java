@@ -39,6 +39,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
+import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.time.ArchivedTimes;
@@ -114,6 +115,8 @@ public final class TableFixture implements AutoCloseable {
     private volatile Catalog catalog = Catalog.EMPTY;
     private volatile Consumer<String> requestListener = _ -> {};
 
+    private volatile List<Function<PartitionPeers.Request, PartitionPeers.Reply>> peers = List.of();
+
     public TableFixture(Path directory, long offHeapBytes) throws IOException {
         objectServer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         objectServer
@@ -143,6 +146,7 @@ public final class TableFixture implements AutoCloseable {
                 new ChangeReader(archive, tails, reader, columnCache, locator),
                 memory,
                 new RowScheduler(),
+                () -> peers,
                 0,
                 offHeapBytes);
         List<TableEntry> entries = new ArrayList<>();
@@ -207,6 +211,10 @@ public final class TableFixture implements AutoCloseable {
     /** {@code listener} receives the path of each request to the object store, which waits until it returns. */
     public void setRequestListener(Consumer<String> listener) {
         requestListener = listener;
+    }
+
+    public void setPeer(Function<PartitionPeers.Request, PartitionPeers.Reply> peer) {
+        peers = List.of(peer);
     }
 
     public void alterColumns(String tableName, Consumer<List<Column>> change) {

@@ -103,7 +103,8 @@ final class TieringRound {
                     spreadPeriod);
             shards.awaitCompletion();
         }
-        context.writerPool().runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), files::addAll);
+        context.writerPool()
+                .runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), files::addAll);
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 

@@ -11,7 +11,6 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
@@ -147,12 +146,14 @@ class TieringNodeTest {
         assertThat(CompactionPlanner.countLiveRows(files)).isEqualTo(rowCount);
         assertThat(offsets.nextClearBit(0)).isEqualTo(rowCount);
         assertThat(files).hasSizeGreaterThanOrEqualTo(3);
-        int bucket = BucketRouter.getBuckets(table, Batch.of(LongVector.of(new long[1]), LongVector.of(new long[1])))[0];
+        int bucket =
+                BucketRouter.getBuckets(table, Batch.of(LongVector.of(new long[1]), LongVector.of(new long[1])))[0];
         int shard = BucketRouter.getShard(bucket, fixture.getEndPositions().size());
         assertThat(files)
                 .extracting(ArchiveFile::shard)
                 .as("the last round is small, so its file may mix shards")
-                .contains(shard).isSubsetOf(shard, ArchiveFile.ANY_SHARD);
+                .contains(shard)
+                .isSubsetOf(shard, ArchiveFile.ANY_SHARD);
     }
 
     @Test

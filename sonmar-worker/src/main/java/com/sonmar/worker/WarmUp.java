@@ -82,8 +82,9 @@ record WarmUp(
 
         Map<Member, WorkingSet> workingSets =
                 callPeers(peers, WorkerProtocol.GET_WORKING_SET, true, DESCRIPTION_TIMEOUT);
-        if (workingSets.values().stream()
-                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted())) {
+        boolean hasOnlyNewPeers = workingSets.values().stream()
+                .allMatch(workingSet -> workingSet.rows().isEmpty() || workingSet.isRecentlyStarted());
+        if (hasOnlyNewPeers) {
             cache.restoreViews(
                     recovery,
                     shards,
@@ -114,7 +115,8 @@ record WarmUp(
                 .stream()
                 .mapToInt(Integer::intValue)
                 .sum();
-        if (viewCount >= MIN_COMPILED_VIEW_COUNT) {
+        // Peers that are still compiling too would only have to serve this worker's views as well.
+        if (viewCount >= MIN_COMPILED_VIEW_COUNT && !hasOnlyNewPeers) {
             cache.runWithStandbySteps(WarmUp::awaitIdleCompiler);
         }
         LOGGER.info(

@@ -13,6 +13,7 @@ import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.dispatch.PartitionClient;
 import com.sonmar.dispatch.ServingGroup;
 import com.sonmar.dispatch.WorkerAssignment;
 import com.sonmar.dispatch.WorkerClient;
@@ -33,6 +34,7 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
+import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.view.CheckpointStore;
@@ -150,6 +152,7 @@ public final class WorkerNode implements RoleService {
                         changes,
                         memory,
                         new RowScheduler(),
+                        new PartitionClient(context.rpcClient(), workers, context.self()),
                         settings.get(IncrementalSettings.MAX_KEYED_ROWS),
                         Math.min(
                                 settings.get(IncrementalSettings.DISK_SIZE),
@@ -211,6 +214,9 @@ public final class WorkerNode implements RoleService {
         node.registerWork(
                 WorkerProtocol.GET_WORKING_SET,
                 _ -> CompletableFuture.supplyAsync(node.warmUp::describeWorkingSet, node.threads));
+        node.registerWork(
+                WorkerProtocol.COPY_PARTITIONS,
+                request -> CompletableFuture.supplyAsync(() -> node.copyPartitions(request), node.threads));
         node.registerWork(
                 WorkerProtocol.SEND_VIEWS,
                 transfer -> CompletableFuture.supplyAsync(() -> node.sendViews(transfer), node.threads));
@@ -356,6 +362,14 @@ public final class WorkerNode implements RoleService {
     /** Workers that start together restore the same saved views, and need all their time for their own loads. */
     private int sendViews(ViewTransfer transfer) {
         return ownership.hasBeenWarm() ? warmUp.sendViews(transfer) : 0;
+    }
+
+    private PartitionPeers.Reply copyPartitions(PartitionPeers.Request request) {
+        PartitionPeers.Reply reply = cache.copyPartitions(request);
+        context.meterRegistry()
+                .counter("sonmar.worker.sent.partitions")
+                .increment(reply.partitions().size());
+        return reply;
     }
 
     private void runMaintenance() {

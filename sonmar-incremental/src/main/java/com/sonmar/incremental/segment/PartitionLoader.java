@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.google.common.base.Suppliers;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
@@ -13,6 +14,9 @@ import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +25,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -41,9 +46,14 @@ final class PartitionLoader implements AutoCloseable {
 
     private static final double ESTIMATED_VALUE_BYTES = 1.2;
 
+    private static final Duration PEER_RETRY_DELAY = Duration.ofMillis(200);
+
+    /** How long a load waits for a peer's read of the same times. */
+    private static final Duration PEER_READ_TIMEOUT = Duration.ofSeconds(10);
+
     private final StoreSource source;
     private final PartitionMap partitions;
-    private final Supplier<TableCut> currentCut;
+    private final ChangeLog changes;
     private final SegmentBudget budget;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final SingleFlight planning = new SingleFlight();
@@ -52,17 +62,22 @@ final class PartitionLoader implements AutoCloseable {
     /** The positions at which the running loads read their rows. */
     private final List<Positions> loadPositions = new CopyOnWriteArrayList<>();
 
+    /** The times that the running loads read from the archive. */
+    private final List<TimeRanges> readTimes = new CopyOnWriteArrayList<>();
+
+    /** @param rank the least number of bytes that a request for this load waits for */
     private record Load(
             TimeRanges times,
             List<Integer> requiredColumns,
             Medium medium,
             long estimatedBytes,
+            AtomicLong rank,
             CompletableFuture<Boolean> completion) {}
 
-    PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
+    PartitionLoader(StoreSource source, PartitionMap partitions, ChangeLog changes, SegmentBudget budget) {
         this.source = source;
         this.partitions = partitions;
-        this.currentCut = currentCut;
+        this.changes = changes;
         this.budget = budget;
     }
 
@@ -105,12 +120,21 @@ final class PartitionLoader implements AutoCloseable {
         return fits.get();
     }
 
-    /** Waits for the running loads of {@code times}, and throws the failure of any. */
+    /** Waits for the running loads of {@code times}, and throws the failure of any. The loads of the request that lacks the least start first. */
     void awaitLoads(TimeRanges times) {
-        loads.stream()
+        List<Load> awaited = loads.stream()
                 .filter(load -> !load.times.intersect(times).isEmpty())
-                .toList()
-                .forEach(load -> Futures.getResult(load.completion));
+                .toList();
+        long byteCount = awaited.stream().mapToLong(Load::estimatedBytes).sum();
+        awaited.forEach(load -> load.rank.accumulateAndGet(byteCount, Math::min));
+        awaited.forEach(load -> Futures.getResult(load.completion));
+    }
+
+    PartitionPeers.Reply answerPeer(PartitionPeers.Request request) {
+        return readTimes.stream()
+                        .anyMatch(times -> !times.intersect(request.times()).isEmpty())
+                ? PartitionPeers.Reply.READING
+                : PartitionCopier.createReply(partitions, request);
     }
 
     @Override
@@ -149,19 +173,29 @@ final class PartitionLoader implements AutoCloseable {
             return false;
         }
         long rowWeight = SegmentWriter.computeWeight(1, columns.size(), (long) excessRowBytes);
-        for (TimeRanges part : archived.divideTimes(Math.ceilDiv(RangeReader.MAX_BUFFERED_ROW_COUNT, rowWeight))
-                .reversed()) {
+        ArchivedTimes downloaded = new ArchivedTimes(
+                table,
+                archived.files().stream()
+                        .filter(file -> RangeReader.mayHaveRows(source, file.shard()))
+                        .toList(),
+                missing);
+        List<TimeRanges> parts =
+                new ArrayList<>(downloaded.divideTimes(Math.ceilDiv(RangeReader.MAX_BUFFERED_ROW_COUNT, rowWeight)));
+        // Peers that start together then read different parts, and copy the others.
+        Collections.shuffle(parts, ThreadLocalRandom.current());
+        for (TimeRanges part : parts) {
             for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
                 if (!unit.isEmpty()) {
-                    long rowCount = archived.estimateRowCount(unit);
                     Load load = new Load(
                             unit,
                             rows.columns(),
                             rows.medium(),
-                            (long) (rowBytes * rowCount),
+                            (long) (rowBytes * archived.estimateRowCount(unit)),
+                            new AtomicLong(Long.MAX_VALUE),
                             new CompletableFuture<>());
                     loads.add(load);
-                    if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount * rowWeight)))) {
+                    if (!tryExecute(
+                            () -> runLoad(load, budget.getLoadQueue(downloaded.estimateRowCount(unit) * rowWeight)))) {
                         load.completion.completeExceptionally(createClosedError());
                     }
                 }
@@ -202,31 +236,63 @@ final class PartitionLoader implements AutoCloseable {
                 source.getTable().name());
     }
 
-    private void runLoad(Load load, Semaphore permits) {
+    private void runLoad(Load load, LoadQueue queue) {
         try {
-            permits.acquire();
-            TableCut cut = currentCut.get();
-            loadPositions.add(cut.positions());
-            try {
-                partitions.putPartitions(new RangeReader(
-                                source,
-                                cut,
-                                load.times,
-                                source.listColumns(load.requiredColumns, load.times),
-                                load.medium)
-                        .readPartitions());
-            } finally {
-                loadPositions.remove(cut.positions());
-                permits.release();
+            // The timeout starts with the first attempt.
+            Supplier<Long> deadlineNanos = Suppliers.memoize(() -> System.nanoTime() + PEER_READ_TIMEOUT.toNanos());
+            while (!queue.runLoad(
+                    load.rank::get, () -> attemptLoad(load, System.nanoTime() - deadlineNanos.get() < 0))) {
+                Futures.sleep(PEER_RETRY_DELAY);
             }
             loads.remove(load);
             load.completion.complete(true);
-        } catch (InterruptedException | RuntimeException | Error e) {
+        } catch (RuntimeException | Error e) {
             LOGGER.warn("Cannot load rows of table {}: {}", source.getTable().name(), e.toString());
             load.completion.completeExceptionally(threads.isShutdown() ? createClosedError() : e);
             // Until the load leaves the list, requests get its failure instead of starting another.
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
             loads.remove(load);
+        }
+    }
+
+    /** Copies what a peer has, and reads the other times. If {@code waitsForPeer}, it returns false instead while a peer reads some. */
+    private boolean attemptLoad(Load load, boolean waitsForPeer) {
+        List<Integer> columns = source.listColumns(load.requiredColumns, load.times);
+        List<Positions> retained = new ArrayList<>();
+        List<Partition> loaded = new ArrayList<>();
+        TimeRanges missing = TimeRanges.NONE;
+        try {
+            boolean isPeerReading = load.medium == Medium.MEMORY
+                    && !PartitionCopier.copyPartitions(source, load.times, columns, copy -> {
+                        retainChanges(copy.positions(), retained);
+                        if (changes.reaches(copy.positions())) {
+                            loaded.add(copy.toPartition(source.getContext().memory()));
+                        }
+                    });
+            if (isPeerReading && waitsForPeer) {
+                return false;
+            }
+            missing = load.times.subtract(Partition.uniteTimes(loaded));
+            if (!missing.isEmpty()) {
+                readTimes.add(missing);
+                TableCut cut = source.getCut().withPositions(changes.getEnd());
+                retainChanges(cut.positions(), retained);
+                loaded.addAll(new RangeReader(source, cut, missing, columns, load.medium).readPartitions());
+                loaded.sort(Comparator.comparingLong(Partition::start));
+            }
+            partitions.putPartitions(loaded);
+            return true;
+        } finally {
+            readTimes.remove(missing);
+            retained.forEach(loadPositions::remove);
+        }
+    }
+
+    /** Keeps the changes after {@code positions} until the load removes the elements of {@code retained} from {@link #loadPositions}. */
+    private void retainChanges(Positions positions, List<Positions> retained) {
+        if (!retained.contains(positions)) {
+            retained.add(positions);
+            loadPositions.add(positions);
         }
     }
 }

@@ -106,8 +106,13 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         };
     }
 
+    /** Returns whether a tail or a file of {@code shard}, which may be {@link ArchiveFile#ANY_SHARD}, can have rows of {@code source}. */
+    static boolean mayHaveRows(StoreSource source, int shard) {
+        return shard == ArchiveFile.ANY_SHARD || source.getShards().contains(shard);
+    }
+
     private boolean isRequired(Split split) {
-        return (getShard(split) == ArchiveFile.ANY_SHARD || source.getShards().contains(getShard(split)))
+        return mayHaveRows(source, getShard(split))
                 && !(split instanceof Split.File file && file.file().day() != null && times.equals(TimeRanges.NULLS));
     }
 

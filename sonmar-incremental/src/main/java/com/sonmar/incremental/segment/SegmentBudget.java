@@ -3,7 +3,6 @@ package com.sonmar.incremental.segment;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.incremental.request.Medium;
 import java.util.Collection;
-import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 
 /** The memory and the disk space of all segment stores of a worker, and the loads that may run at once. Thread-safe. */
@@ -20,8 +19,8 @@ final class SegmentBudget {
     private final long diskLimitBytes;
     private final ToLongFunction<Medium> activeBytes;
     private final ToLongFunction<Medium> residentBytes;
-    private final Semaphore largeLoads = new Semaphore(MAX_LOAD_COUNT, true);
-    private final Semaphore smallLoads = new Semaphore(MAX_LOAD_COUNT, true);
+    private final LoadQueue largeLoads = new LoadQueue(MAX_LOAD_COUNT);
+    private final LoadQueue smallLoads = new LoadQueue(MAX_LOAD_COUNT);
 
     /** {@code activeBytes} are those that are loading or were used recently, and {@code residentBytes} include all others. */
     SegmentBudget(
@@ -67,7 +66,7 @@ final class SegmentBudget {
     }
 
     /** Small loads have their own queue, so that the edge of a window does not wait for a whole table. */
-    Semaphore getLoadPermits(long rowCount) {
+    LoadQueue getLoadQueue(long rowCount) {
         return rowCount > SegmentWriter.MAX_ROW_COUNT ? largeLoads : smallLoads;
     }
 }

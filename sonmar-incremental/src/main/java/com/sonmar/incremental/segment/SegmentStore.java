@@ -34,7 +34,7 @@ final class SegmentStore implements AutoCloseable {
     SegmentStore(StoreSource source, SegmentBudget budget) {
         this.source = source;
         changes = new ChangeLog(source, this::listRequiredTimes);
-        loader = new PartitionLoader(source, partitions, () -> source.getCut().withPositions(changes.getEnd()), budget);
+        loader = new PartitionLoader(source, partitions, changes, budget);
     }
 
     /**

@@ -116,6 +116,17 @@ public final class SegmentStores implements AutoCloseable {
                         TaskGroup.mapConcurrently(found, found.size(), store -> evaluateDelta(store, request, memory)));
     }
 
+    /** Answers another worker's load. It creates no store, and the partitions do not count as used. */
+    public PartitionPeers.Reply copyPartitions(PartitionPeers.Request request) {
+        return stores.get(Key.create(request.cut(), request.shards())) instanceof SegmentStore store
+                        && store.getSource()
+                                .getCut()
+                                .createKey()
+                                .equals(request.cut().createKey())
+                ? store.getLoader().answerPeer(request)
+                : PartitionPeers.Reply.NONE;
+    }
+
     /** Describes the rows in use of each store of owned shards. */
     public List<ResidentRows> describeRows() {
         return stores.values().stream()

@@ -17,6 +17,7 @@ import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -96,7 +97,7 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
                 shards,
-                storeBytes(sink).order(ByteOrder.LITTLE_ENDIAN),
+                storeBytes(sink.reserve(0).array(), sink.size()),
                 columns,
                 clustered == null ? List.of() : clustered.getDirectories());
     }
@@ -139,12 +140,16 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
         return order;
     }
 
-    private ByteBuffer storeBytes(ByteSink sink) {
-        if (medium == Medium.DISK && sink.size() >= MIN_FILE_BYTES) {
-            return memory.allocateInFile(sink.reserve(0).array(), sink.size()).asByteBuffer();
+    /** Returns a {@link Segment#data} with the first {@code byteCount} of {@code bytes}. */
+    ByteBuffer storeBytes(byte[] bytes, int byteCount) {
+        ByteBuffer data;
+        if (medium == Medium.DISK && byteCount >= MIN_FILE_BYTES) {
+            data = memory.allocateInFile(bytes, byteCount).asByteBuffer();
+        } else {
+            data = byteCount < MIN_OFF_HEAP_BYTES
+                    ? ByteBuffer.wrap(Arrays.copyOf(bytes, byteCount))
+                    : memory.allocateImmutable(bytes, byteCount).asByteBuffer();
         }
-        return sink.size() < MIN_OFF_HEAP_BYTES
-                ? ByteBuffer.wrap(sink.toBytes())
-                : memory.allocateImmutable(sink.reserve(0).array(), sink.size()).asByteBuffer();
+        return data.order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -12,5 +12,6 @@ public record StoreContext(
         ChangeReader changes,
         SpillableMemory memory,
         RowScheduler scheduler,
+        PartitionPeers peers,
         long maxPreloadedRowCount,
         long maxDiskBytes) {}

@@ -1,6 +1,5 @@
 package com.sonmar.incremental.time;
 
-import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.IntegerRange;
@@ -39,18 +38,23 @@ public record ArchivedTimes(TableDefinition table, List<ArchiveFile> files, Time
                 .orElse(TimeRanges.MAX_TIME);
     }
 
-    /** Divides the times, in order, into parts that have at most {@code maxRowCount} rows or a single time. */
+    /** Divides the times, in order, into parts that have at most {@code maxRowCount} rows or a single time. Similar times get the same inner boundaries. */
     public List<TimeRanges> divideTimes(long maxRowCount) {
         long maxTime =
                 files.stream().mapToLong(file -> getTimes(file).getEnd(0)).max().orElse(TimeRanges.MIN_TIME);
         long[] occupied = times.intersect(TimeRanges.of(getMinTime(), maxTime)).boundaries();
-        long middle = occupied.length == 0 ? 0 : LongMath.mean(occupied[0], occupied[occupied.length - 1]);
+        long middle = occupied.length == 0 ? 0 : findRoundestTime(occupied[0], occupied[occupied.length - 1] - 1);
         if (occupied.length == 0 || middle == occupied[0] || estimateRowCount() <= maxRowCount) {
             return times.isEmpty() ? List.of() : List.of(times);
         }
         return Stream.of(TimeRanges.of(TimeRanges.NULL_TIME, middle), TimeRanges.of(middle, TimeRanges.MAX_TIME))
                 .flatMap(half -> restrictTo(half).divideTimes(maxRowCount).stream())
                 .toList();
+    }
+
+    /** Returns the time after {@code first} and up to {@code last} with the most trailing zero bits, or {@code first} if they are equal. */
+    private static long findRoundestTime(long first, long last) {
+        return first == last ? first : first < 0 && last >= 0 ? 0 : last & -Long.highestOneBit(first ^ last);
     }
 
     public ArchivedTimes restrictTo(TimeRanges part) {
