@@ -64,7 +64,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
                         topN.count(),
                         topN.orderedByTime(),
                         topN.minTime());
-            case FragmentOutput.SlicedAggregates _, FragmentOutput.MergedStates _ ->
+            case FragmentOutput.SlicedAggregates _, FragmentOutput.MergedStates _, FragmentOutput.WeightedAggregate _ ->
                 throw new IllegalArgumentException("a plan has no output " + output);
             case FragmentOutput.PartialAggregate aggregate -> aggregate.rewriteExpressions(rewriter);
         };

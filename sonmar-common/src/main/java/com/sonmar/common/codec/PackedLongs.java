@@ -126,6 +126,27 @@ public final class PackedLongs {
         LONG.set(bytes, index, word);
     }
 
+    public int getSize() {
+        return size;
+    }
+
+    /** Returns the least value. */
+    public long getBase() {
+        return base;
+    }
+
+    /** Returns a number of bits that hold each value's difference from the base. */
+    public int getBitWidth() {
+        return bitWidth;
+    }
+
+    public long getValue(int row) {
+        long bit = (long) row * bitWidth;
+        return bitWidth == 0
+                ? base
+                : base + (buffer.getLong(start + (int) (bit >>> 3)) >>> (bit & 7) & -1L >>> -bitWidth);
+    }
+
     /** The arguments are those of {@link EncodedColumn#decodeRows}, except that a row may repeat. */
     public long[] readLongs(int @Nullable [] rows, int count, ArrayPool pool) {
         long[] values = pool.takeLongs(count);
@@ -202,13 +223,8 @@ public final class PackedLongs {
 
     /** Sets {@code values[i]} to the value of {@code rows[i]}, for each {@code i} from {@code startIndex} to {@code endIndex}, exclusive. */
     public void gatherLongs(int[] rows, int startIndex, int endIndex, long[] values) {
-        if (bitWidth == 0) {
-            Arrays.fill(values, startIndex, endIndex, base);
-            return;
-        }
         for (int i = startIndex; i < endIndex; i++) {
-            long bit = (long) rows[i] * bitWidth;
-            values[i] = base + (buffer.getLong(start + (int) (bit >>> 3)) >>> (bit & 7) & -1L >>> -bitWidth);
+            values[i] = getValue(rows[i]);
         }
     }
 

@@ -49,6 +49,11 @@ interface Accumulator {
         addValues(groups, values);
     }
 
+    /** Adds each value that is not NULL as often as its element of {@code weights} says, which may be a negative number. */
+    default void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot add weighted values");
+    }
+
     /** Adds the states in the columns from {@code firstColumn}. */
     void mergeStates(int[] groups, Batch states, int firstColumn);
 

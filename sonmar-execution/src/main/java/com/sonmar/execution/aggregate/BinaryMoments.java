@@ -59,6 +59,17 @@ final class BinaryMoments implements GroupState {
         addScaled(bits < 0 ? -significand : significand, Math.max(exponent, Double.MIN_EXPONENT) - FRACTION_BIT_COUNT);
     }
 
+    /** {@code values} has longs. */
+    @Override
+    public void addWeightedValue(Vector values, int row, long weight) {
+        long value = ((LongVector) values).values()[row];
+        long lowSquare = value * value;
+        count += weight;
+        sum.addProduct(value, weight, 0);
+        squareSum.addProduct(lowSquare, weight, 0);
+        squareSum.addProduct(Math.multiplyHigh(value, value) + (lowSquare < 0 ? 1 : 0), weight, Long.SIZE);
+    }
+
     @Override
     public boolean tryAddRange(Vector values, int start, int end) {
         if (!RangeMoments.tryAddValues(values, start, end, sum, function.isDispersion() ? squareSum : null)) {

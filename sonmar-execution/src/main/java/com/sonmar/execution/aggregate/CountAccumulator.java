@@ -30,6 +30,15 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        for (int row = 0; row < values.size(); row++) {
+            if (!values.isNull(row)) {
+                counts[groups[row]] += weights[row];
+            }
+        }
+    }
+
+    @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         addCounts(groups, (LongVector) states.getColumn(firstColumn), 1);
     }

@@ -42,6 +42,12 @@ final class CountedScaleAccumulator implements Accumulator {
     }
 
     @Override
+    public void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        sums.addWeightedValues(groups, values, weights);
+        scales.addWeightedValues(groups, values, weights);
+    }
+
+    @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         sums.mergeStates(groups, states, firstColumn);
         scales.addStates(

@@ -78,6 +78,15 @@ final class DecimalSumAccumulator implements Accumulator {
     }
 
     @Override
+    public void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        for (int row = 0; row < values.size(); row++) {
+            if (values.getObject(row) instanceof BigDecimal value) {
+                addDecimal(groups[row], weights[row], value.multiply(BigDecimal.valueOf(weights[row])));
+            }
+        }
+    }
+
+    @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         addStates(groups, states, firstColumn, 1);
     }

@@ -34,9 +34,14 @@ final class ExactSum {
 
     /** Adds the square of {@code value * 2^exponent}. */
     void addSquare(long value, int exponent) {
-        long low = value * value;
-        addScaled(low, 2 * exponent);
-        addScaled(Math.multiplyHigh(value, value) + (low < 0 ? 1 : 0), 2 * exponent + Long.SIZE);
+        addProduct(value, value, 2 * exponent);
+    }
+
+    /** Adds {@code left * right * 2^exponent}. */
+    void addProduct(long left, long right, int exponent) {
+        long low = left * right;
+        addScaled(low, exponent);
+        addScaled(Math.multiplyHigh(left, right) + (low < 0 ? 1 : 0), exponent + Long.SIZE);
     }
 
     void writeSum(ByteArrayDataOutput output) {

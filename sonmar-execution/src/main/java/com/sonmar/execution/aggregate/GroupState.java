@@ -19,6 +19,11 @@ interface GroupState {
         return false;
     }
 
+    /** Adds the value of a row, which is not NULL, {@code weight} times. That may be a negative number. */
+    default void addWeightedValue(Vector values, int row, long weight) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot add weighted values");
+    }
+
     /** Adds a state that {@link #writeState} wrote. */
     void mergeState(ByteBuffer input);
 

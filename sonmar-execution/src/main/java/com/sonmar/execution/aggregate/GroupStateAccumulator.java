@@ -110,6 +110,16 @@ final class GroupStateAccumulator implements Accumulator {
     }
 
     @Override
+    public void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        for (int row = 0; row < values.size(); row++) {
+            if (!values.isNull(row)) {
+                int index = row;
+                updateState(groups[row], state -> state.addWeightedValue(values, index, weights[index]));
+            }
+        }
+    }
+
+    @Override
     public void mergeStates(int[] groups, Batch batch, int firstColumn) {
         combineStates(groups, batch, firstColumn, GroupState::mergeState);
     }

@@ -96,6 +96,19 @@ final class LongSumAccumulator implements Accumulator {
     }
 
     @Override
+    public void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        for (int row = 0; row < values.size(); row++) {
+            if (!values.isNull(row)) {
+                long value = ((LongVector) values).values()[row];
+                long low = value * weights[row];
+                countsAndLows[2 * groups[row]] += weights[row];
+                addToLow(countsAndLows, groups[row], low);
+                addToHigh(groups[row], Math.multiplyHigh(value, weights[row]) + (low < 0 ? 1 : 0));
+            }
+        }
+    }
+
+    @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         addStates(groups, states, firstColumn, 1);
     }

@@ -2,11 +2,13 @@ package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.GrowthLimit;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -24,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,12 @@ public final class PartialAggregator {
             } else {
                 accumulator.addNullableValues(groups, values);
             }
+        }
+
+        void addWeightedTo(Accumulator accumulator, RowGroups allGroups, LongVector allWeights) {
+            RowGroups groups = rows == null ? allGroups : allGroups.selectRows(rows, rowCount);
+            LongVector weights = rows == null ? allWeights : allWeights.select(rows, rowCount);
+            accumulator.addWeightedValues(groups.getGroups(), values == null ? weights : values, weights.values());
         }
     }
 
@@ -208,23 +215,40 @@ public final class PartialAggregator {
         SharedArrays.runScoped(() -> {
             @Nullable InputValues[] longValues = new InputValues[inputs.size()];
             RowGroups groups = evaluateLongValues(rows, longValues).apply(table);
-            addInputs(table::getAccumulator, groups, rows, longValues);
+            addInputs(table, groups, rows, longValues);
         });
     }
 
-    /** Adds {@code rows} to the accumulator of each aggregate. No argument can outgrow them. */
-    void addInputs(IntFunction<Accumulator> accumulators, RowGroups groups, Batch rows) {
-        addInputs(accumulators, groups, rows, new InputValues[inputs.size()]);
+    /** Returns whether {@link #addWeightedRows} can compute {@code call}: a count, an exact sum, or a dispersion of longs. */
+    public static boolean supportsWeights(AggregateCall call) {
+        return switch (AggregateFunction.forCall(call)) {
+            case COUNT, COUNTED_SUM -> true;
+            case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+                call.arguments().getFirst().type().getRepresentation() == Representation.LONG;
+            default -> false;
+        };
     }
 
-    private void addInputs(
-            IntFunction<Accumulator> accumulators, RowGroups groups, Batch rows, @Nullable InputValues[] longValues) {
+    /** Like {@link #addRows}, but each row counts as often as its element of {@code weights} says, which may be a negative number. */
+    public void addWeightedRows(GroupTable table, Batch rows, LongVector weights) {
+        SharedArrays.runScoped(() -> {
+            @Nullable InputValues[] longValues = new InputValues[inputs.size()];
+            RowGroups groups = evaluateLongValues(rows, longValues).apply(table);
+            for (int i = 0; i < inputs.size(); i++) {
+                InputValues input =
+                        longValues[i] instanceof InputValues known ? known : new InputValues(inputs.get(i), rows);
+                input.addWeightedTo(table.getAccumulator(i), groups, weights);
+            }
+        });
+    }
+
+    private void addInputs(GroupTable table, RowGroups groups, Batch rows, @Nullable InputValues[] longValues) {
         // count(*) is last, because a sum counts the rows as a side effect.
         for (boolean hasArgument : new boolean[] {true, false}) {
             for (int i = 0; i < inputs.size(); i++) {
                 Input input = inputs.get(i);
                 InputValues known = longValues[i];
-                Accumulator accumulator = accumulators.apply(i);
+                Accumulator accumulator = table.getAccumulator(i);
                 if (hasArgument && rowInputs.get(i) instanceof RowInput rowInput) {
                     SharedArrays.runScoped(() -> rowInput.addTo(accumulator, groups, rows));
                 } else if ((input.argument() != null) == hasArgument) {

@@ -71,6 +71,14 @@ final class ScaleCounts {
         }
     }
 
+    void addWeightedValues(int[] groups, Vector values, long[] weights) {
+        for (int row = 0; row < values.size(); row++) {
+            if (values.getObject(row) instanceof BigDecimal value) {
+                addCount(groups[row], value.scale(), weights[row]);
+            }
+        }
+    }
+
     void addStates(int[] groups, Vector states, int sign) {
         BinaryVector encoded = (BinaryVector) states;
         ByteBuffer input = ByteBuffer.wrap(encoded.data());

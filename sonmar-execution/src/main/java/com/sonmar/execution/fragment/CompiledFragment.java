@@ -2,6 +2,7 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
@@ -71,6 +72,11 @@ public final class CompiledFragment {
             case FragmentOutput.TopN topN -> (budget, _) -> new TopNCollector(topN, context, budget);
             case FragmentOutput.PartialAggregate aggregate ->
                 AggregateCollector.Plan.compile(aggregate, null, context)::createCollector;
+            case FragmentOutput.WeightedAggregate(FragmentOutput.PartialAggregate aggregate) -> {
+                PartialAggregator aggregator =
+                        new PartialAggregator(aggregate.groupKeys(), aggregate.aggregates(), context);
+                yield (budget, _) -> new WeightedAggregateCollector(aggregator, budget);
+            }
             case FragmentOutput.MergedStates merged ->
                 AggregateCollector.Plan.compile(merged.aggregation(), merged, context)::createCollector;
         };

@@ -96,4 +96,10 @@ public sealed interface FragmentOutput {
             EvaluationContext context,
             int[] slices,
             long maxTableBytes) {}
+
+    /**
+     * The output of {@code aggregation} for input rows that each count as often as their first column says, which may be a negative
+     * number. {@link com.sonmar.execution.aggregate.PartialAggregator#supportsWeights} holds for each aggregate.
+     */
+    record WeightedAggregate(PartialAggregate aggregation) implements FragmentOutput {}
 }

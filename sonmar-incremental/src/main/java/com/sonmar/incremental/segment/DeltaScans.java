@@ -1,7 +1,5 @@
 package com.sonmar.incremental.segment;
 
-import com.google.common.base.Suppliers;
-import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -22,27 +20,36 @@ final class DeltaScans {
     private static final int TASK_COST = 1_000_000;
     private static final int MAX_SHORT_SCAN_COST = 2_000_000;
 
-    /** The selectivity that is assumed of a scan that has not run. */
-    private static final int ROWS_PER_SELECTED_ROW = 3;
-
     private final RowScheduler scheduler;
     private final MemoryBudget memory;
     private final List<Pass> passes = new ArrayList<>();
 
-    /** The scans of one fragment whose rows have the same sign. {@code cells} is null if no scan has a rollup. */
-    private record Pass(
-            boolean isRemoval,
-            List<Integer> columns,
-            ScanPlan plan,
-            FragmentExecutor executor,
-            @Nullable CellPass cells,
-            List<Scan> scans) {}
+    /** The scans of one fragment whose rows have the same sign. */
+    private final class Pass {
+        private final boolean isRemoval;
+        private final PreparedScan prepared;
+        private final List<Scan> scans;
+        private final FragmentExecutor rowExecutor;
 
-    /** {@code isEdge} says whether its partitions are those at a window's moving bound. */
-    private record CellPass(long tableId, boolean isEdge, RollupPlan plan, FragmentExecutor executor) {}
+        /** Null until a scan has cells. */
+        private @Nullable FragmentExecutor cellExecutor;
 
-    private record Scan(
-            SegmentRead read, int[] rowRanges, @Nullable SegmentRollup rollup, long cost) {}
+        Pass(boolean isRemoval, PreparedScan prepared, List<Scan> scans) {
+            this.isRemoval = isRemoval;
+            this.prepared = prepared;
+            this.scans = scans;
+            rowExecutor = prepared.createRowExecutor(memory);
+        }
+
+        synchronized FragmentExecutor getCellExecutor() {
+            if (cellExecutor == null) {
+                cellExecutor = prepared.createCellExecutor(memory);
+            }
+            return cellExecutor;
+        }
+    }
+
+    private record Scan(SegmentRead read, int[] rowRanges, long cost) {}
 
     DeltaScans(RowScheduler scheduler, MemoryBudget memory) {
         this.scheduler = scheduler;
@@ -52,30 +59,16 @@ final class DeltaScans {
     /** @param isInverted whether the reads' removed rows are added, and their added rows removed */
     void addReads(PreparedScan prepared, List<SegmentRead> reads, boolean isInverted) {
         RowLookup lookup = prepared.getLookup();
-        long tableId = prepared.getStoreTable().id();
-        Supplier<@Nullable RollupPlan> rollupPlan =
-                Suppliers.memoize(() -> scheduler.getRollups().planFragment(prepared));
         for (boolean isRemoval : List.of(false, true)) {
             List<Scan> scans = new ArrayList<>();
-            boolean hasRollup = false;
             for (SegmentRead read : reads) {
                 int[] rowRanges = read.isRemoval() == isRemoval ? lookup.findRowRanges(read.segment()) : new int[0];
                 if (rowRanges.length > 0) {
-                    scans.add(planScan(tableId, read, rowRanges, rollupPlan));
-                    hasRollup |= scans.getLast().rollup != null;
+                    scans.add(new Scan(read, rowRanges, SEGMENT_COST + RowRanges.countRows(rowRanges)));
                 }
             }
             if (!scans.isEmpty()) {
-                CellPass cells = hasRollup && rollupPlan.get() instanceof RollupPlan cellPlan
-                        ? new CellPass(tableId, isInverted, cellPlan, prepared.createCellExecutor(cellPlan, memory))
-                        : null;
-                passes.add(new Pass(
-                        isRemoval != isInverted,
-                        prepared.getColumns(),
-                        prepared.getScanPlan(),
-                        prepared.createRowExecutor(memory),
-                        cells,
-                        scans));
+                passes.add(new Pass(isRemoval != isInverted, prepared, scans));
             }
         }
     }
@@ -104,54 +97,21 @@ final class DeltaScans {
         }
     }
 
-    private Scan planScan(long tableId, SegmentRead read, int[] rowRanges, Supplier<@Nullable RollupPlan> rollupPlan) {
-        int rowCount = RowRanges.countRows(rowRanges);
-        Segment segment = read.segment();
-        if (rowCount >= SegmentRollups.MIN_ROW_COUNT
-                && read.isWholeSegment()
-                && rollupPlan.get() instanceof RollupPlan plan
-                && scheduler.getRollups().chooseRollup(tableId, segment, plan, rowCount)
-                        instanceof SegmentRollup rollup) {
-            long cost = rollup.hasMeasures(plan.measures())
-                    ? (long) rollup.estimateCellCount() * plan.cellCost()
-                    : rowCount;
-            return new Scan(read, rowRanges, rollup, SEGMENT_COST + cost);
-        }
-        return new Scan(read, rowRanges, null, SEGMENT_COST + rowCount);
-    }
-
-    /** Returns the number of rows and cells that the executors have received. */
+    /** Returns the result of {@link SegmentScanner#finishScan}. */
     private long runTask(Pass pass, List<Scan> scans) {
         long[] rowCount = {0};
-        WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.executor.borrowSink(sink -> {
-            SegmentScanner scanner = new SegmentScanner(pass.columns, pass.plan, scheduler.getIndexes(), buffers, sink);
-            for (Scan scan : scans) {
-                if (scan.rollup != null && pass.cells != null) {
-                    rowCount[0] += scanCellsOrRows(pass.cells, scan.rollup, scan, scanner, buffers.pool());
-                } else {
-                    scanner.scanRows(scan.read, scan.rowRanges);
-                }
-            }
-            rowCount[0] += scanner.finishScan();
+        WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.rowExecutor.borrowSink(sink -> {
+            SegmentScanner scanner = new SegmentScanner(
+                    pass.prepared.getColumns(),
+                    pass.prepared.getScanPlan(),
+                    scheduler.getIndexes(),
+                    buffers,
+                    sink,
+                    cells -> pass.getCellExecutor().borrowSink(cellSink -> cellSink.accept(cells)));
+            scans.forEach(scan -> scanner.scanRows(scan.read, scan.rowRanges));
+            rowCount[0] = scanner.finishScan();
         })));
         return rowCount[0];
-    }
-
-    /** Returns the number of cells. It decides late, so that requests that were planned together share the measures that they make pay. */
-    private int scanCellsOrRows(
-            CellPass cells, SegmentRollup rollup, Scan scan, SegmentScanner scanner, ArrayPool pool) {
-        SegmentRollups rollups = scheduler.getRollups();
-        Segment segment = scan.read.segment();
-        boolean isEdge = cells.isEdge || SegmentRollups.isChangeSet(segment);
-        int[] cellCount = {0};
-        if (rollups.prepareMeasures(cells.tableId, segment, rollup, cells.plan, isEdge, pool)) {
-            cells.executor.borrowSink(sink -> cellCount[0] = rollup.scanCells(segment, cells.plan, sink));
-        }
-        int rowCount = RowRanges.countRows(scan.rowRanges);
-        long selectedCount =
-                cellCount[0] == 0 ? scanner.scanRows(scan.read, scan.rowRanges) : rowCount / ROWS_PER_SELECTED_ROW;
-        rollups.recordRead(cells.tableId, segment, rollup, cells.plan, rowCount, selectedCount);
-        return cellCount[0];
     }
 
     private List<Batch> finishPasses(boolean isRemoval, MemoryBudget outputs) {
@@ -164,9 +124,9 @@ final class DeltaScans {
                 });
         for (Pass pass : passes) {
             if (pass.isRemoval == isRemoval) {
-                finisher.accept(pass.executor);
-                if (pass.cells != null) {
-                    finisher.accept(pass.cells.executor);
+                finisher.accept(pass.rowExecutor);
+                if (pass.cellExecutor != null) {
+                    finisher.accept(pass.cellExecutor);
                 }
             }
         }

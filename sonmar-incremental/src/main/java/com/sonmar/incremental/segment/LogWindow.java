@@ -38,11 +38,11 @@ record LogWindow(Positions start, Positions end) {
         return rows.selectRows(selected, count);
     }
 
-    private long getStart(int shard) {
+    long getStart(int shard) {
         return start.values()[shard];
     }
 
-    private long getEnd(int shard) {
+    long getEnd(int shard) {
         return end.values()[shard];
     }
 }

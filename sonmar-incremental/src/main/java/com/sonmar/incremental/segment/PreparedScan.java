@@ -1,5 +1,7 @@
 package com.sonmar.incremental.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -21,7 +23,6 @@ final class PreparedScan {
     private final List<Integer> columns;
     private final RowLookup lookup;
     private final Supplier<ScanPlan> scanPlan;
-    private final Supplier<@Nullable RollupPlan> rollupPlan;
     private final AtomicReference<@Nullable CompiledFragment> compiledRows = new AtomicReference<>();
     private final AtomicReference<@Nullable CompiledFragment> compiledCells = new AtomicReference<>();
 
@@ -34,11 +35,6 @@ final class PreparedScan {
         lookup = new RowLookup(
                 new ScanBounds(translation.translateKeys(fragment.bounds().ranges())));
         scanPlan = Suppliers.memoize(() -> ScanPlan.create(fragment));
-        rollupPlan = Suppliers.memoize(() -> RollupPlan.create(fragment, columns));
-    }
-
-    Fragment getFragment() {
-        return fragment;
     }
 
     TableDefinition getStoreTable() {
@@ -58,17 +54,13 @@ final class PreparedScan {
         return scanPlan.get();
     }
 
-    @Nullable
-    RollupPlan findRollupPlan() {
-        return rollupPlan.get();
-    }
-
     FragmentExecutor createRowExecutor(MemoryBudget memory) {
         return createExecutor(compiledRows, getScanPlan().remainingStages(), fragment.output(), memory);
     }
 
-    /** {@code plan} is the result of {@link #findRollupPlan}. */
-    FragmentExecutor createCellExecutor(RollupPlan plan, MemoryBudget memory) {
+    /** The scan plan has a {@link CellPlan}. */
+    FragmentExecutor createCellExecutor(MemoryBudget memory) {
+        CellPlan plan = requireNonNull(getScanPlan().cells().get());
         return createExecutor(compiledCells, plan.stages(), plan.output(), memory);
     }
 

@@ -3,7 +3,6 @@ package com.sonmar.incremental.segment;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
-import java.util.Arrays;
 import java.util.List;
 
 /** A cursor over the blocks of a segment that have rows within some ascending ranges. Used by one thread. */
@@ -74,11 +73,8 @@ final class RowRanges {
         return new EncodedBatch(List.of(), rows, count);
     }
 
-    /** Returns a bitmap of the current block's rows. */
-    long[] selectWords(ArrayPool pool) {
-        int wordCount = Math.ceilDiv(endRow - firstRow, Long.SIZE);
-        long[] words = pool.takeLongs(wordCount);
-        Arrays.fill(words, 0, wordCount, 0);
+    /** Adds the current block's rows to the bitmap {@code words}, and returns it. */
+    long[] selectWords(long[] words) {
         for (int bound = firstBound; isInBlock(bound); bound += 2) {
             int end = getEnd(bound);
             for (int row = getStart(bound); row < end; row = (row | (Long.SIZE - 1)) + 1) {

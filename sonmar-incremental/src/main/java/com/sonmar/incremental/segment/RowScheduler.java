@@ -66,7 +66,6 @@ public final class RowScheduler implements AutoCloseable {
     private final AtomicLong nextSequence = new AtomicLong();
     private final Deque<SegmentScanner.Buffers> idleBuffers = new ConcurrentLinkedDeque<>();
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
-    private final SegmentRollups rollups = new SegmentRollups(HeapLimit.SEGMENT_ROLLUPS.getBytes());
 
     private final AtomicInteger pausedThreadCount = new AtomicInteger();
     private final BooleanSupplier hasCarrierBacklog;
@@ -121,10 +120,6 @@ public final class RowScheduler implements AutoCloseable {
                 Objects.requireNonNullElseGet(idleBuffers.pollFirst(), SegmentScanner.Buffers::create);
         scan.accept(buffers);
         idleBuffers.addFirst(buffers);
-    }
-
-    SegmentRollups getRollups() {
-        return rollups;
     }
 
     ColumnIndexes getIndexes() {

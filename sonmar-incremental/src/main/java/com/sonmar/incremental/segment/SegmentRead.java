@@ -4,9 +4,11 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SimdSlices;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,10 +68,6 @@ record SegmentRead(
         }
     }
 
-    boolean isWholeSegment() {
-        return window == null && excludedShards == null && times.encloses(segment.minTime(), segment.maxTime());
-    }
-
     /** Returns null if all of the segment's rows are within the times. */
     @Nullable
     TimeRanges findTimeFilter() {
@@ -80,14 +78,7 @@ record SegmentRead(
 
     /** Returns those {@code candidates} of {@code block} that are in the shards and the window and, unless it is null, within {@code filter}. */
     EncodedBatch filterRows(EncodedBatch candidates, int block, @Nullable TimeRanges filter, ArrayPool pool) {
-        EncodedBatch rows = candidates;
-        if (filter != null && rows.rowCount() > 0) {
-            rows = TimeFilter.selectRows(
-                    rows,
-                    TimeFilter.readTimes(segment.getBlock(segment.layout().timeColumn(), block), rows, pool),
-                    filter,
-                    pool);
-        }
+        EncodedBatch rows = selectTimes(candidates, block, filter, pool);
         if (excludedShards != null && rows.rowCount() > 0) {
             rows = selectShards(rows, segment.getBlock(SegmentLayout.SHARD, block), excludedShards, pool);
         }
@@ -98,5 +89,41 @@ record SegmentRead(
                         segment.getBlock(SegmentLayout.SHARD, block),
                         segment.getBlock(SegmentLayout.POSITION, block),
                         pool);
+    }
+
+    /** The first step of {@link #filterRows}. */
+    EncodedBatch selectTimes(EncodedBatch rows, int block, @Nullable TimeRanges filter, ArrayPool pool) {
+        return filter == null || rows.rowCount() == 0
+                ? rows
+                : TimeFilter.selectRows(
+                        rows,
+                        TimeFilter.readTimes(segment.getBlock(segment.layout().timeColumn(), block), rows, pool),
+                        filter,
+                        pool);
+    }
+
+    /** Returns a bitmap of those {@code candidates} of the current block that are in the shards and the window. */
+    long[] selectChanges(BlockSlices block, long[] candidates) {
+        if (window == null && excludedShards == null) {
+            return candidates;
+        }
+        int shardIndex = segment.layout().columns().indexOf(SegmentLayout.SHARD);
+        int positionIndex = segment.layout().columns().indexOf(SegmentLayout.POSITION);
+        long[] selected = block.takeBitmap();
+        long[] shardRows = block.takeBitmap();
+        BitSet shards = segment.shards();
+        for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+            if (excludedShards != null && excludedShards.get(shard)) {
+                continue;
+            }
+            if (window == null) {
+                block.selectRange(shardIndex, shard, shard, candidates, selected);
+            } else {
+                Arrays.fill(shardRows, 0, SimdSlices.WORD_COUNT, 0);
+                block.selectRange(shardIndex, shard, shard, candidates, shardRows);
+                block.selectRange(positionIndex, window.getStart(shard), window.getEnd(shard) - 1, shardRows, selected);
+            }
+        }
+        return selected;
     }
 }

@@ -4,9 +4,7 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.LongSummary;
-import com.sonmar.common.batch.SimdKernels;
-import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.common.batch.SimdSlices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,23 +12,26 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the rows of segments that pass a {@link ScanPlan}'s predicates to a consumer, which keeps no batch. Where a read has many rows
- * of a block, it tests the predicates and the times on the {@link ColumnIndexes} that all views share. Used by one thread.
+ * Passes the rows of segments that pass a {@link ScanPlan}'s conjuncts to consumers, which keep no batch. Where a read has many rows of a
+ * block, it tests them on the {@link ColumnIndexes} that all views share, and if possible sums their cells there too. Used by one thread.
  */
 final class SegmentScanner {
-    /** With fewer candidates in a block, testing each costs less than an index's pass over all rows. */
-    private static final int MIN_INDEXED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 8;
-    /** Each range of values takes two passes over an index. */
-    private static final int MAX_INDEXED_RANGE_COUNT = 4;
+    /** Testing and summing this many rows on slices costs about as much as aggregating one. */
+    static final int SLICED_ROWS_PER_ROW = 16;
+
+    /** With fewer candidates in a block, testing each costs less than a pass over the slices. */
+    private static final int MIN_SLICED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 8;
 
     private static final int MAX_COALESCED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 8;
 
     private final List<Integer> columns;
-    private final List<ColumnPredicate> predicates;
+    private final ScanPlan plan;
     private final ColumnIndexes indexes;
     private final ArrayPool pool;
     private final Consumer<EncodedBatch> consumer;
+    private final Consumer<EncodedBatch> cellConsumer;
     private final RowCoalescer coalescer;
+    private @Nullable WeightedRows weightedRows;
     private long rowCount;
 
     /** The arrays that a scanner reuses. */
@@ -40,27 +41,28 @@ final class SegmentScanner {
         }
     }
 
-    /** Admits the rows whose packed value of the column at {@code columnIndex} is among {@code values}. */
-    private record ValueTest(int columnIndex, TimeRanges values, ColumnIndexes.@Nullable Index index) {}
-
-    /** @param columns the store's number of each of the fragment's columns */
+    /**
+     * @param columns the store's number of each of the fragment's columns
+     * @param cellConsumer receives the input of the plan's {@link CellPlan}
+     */
     SegmentScanner(
             List<Integer> columns,
             ScanPlan plan,
             ColumnIndexes indexes,
             Buffers buffers,
-            Consumer<EncodedBatch> consumer) {
+            Consumer<EncodedBatch> consumer,
+            Consumer<EncodedBatch> cellConsumer) {
         this.columns = columns;
+        this.plan = plan;
         this.indexes = indexes;
         this.consumer = consumer;
-        predicates = plan.predicates();
+        this.cellConsumer = cellConsumer;
         pool = buffers.pool;
         coalescer = new RowCoalescer(columns.size(), buffers.coalescedRows, consumer);
     }
 
-    /** {@code rowRanges} has the start and the end of each range to read. Returns the number of rows that pass. */
-    long scanRows(SegmentRead read, int[] rowRanges) {
-        long previousRowCount = rowCount;
+    /** {@code rowRanges} has the start and the end of each range to read. */
+    void scanRows(SegmentRead read, int[] rowRanges) {
         Segment segment = read.segment();
         int[] columnIndexes = new int[columns.size()];
         boolean isPacked = true;
@@ -68,90 +70,56 @@ final class SegmentScanner {
             columnIndexes[column] = segment.layout().columns().indexOf(columns.get(column));
             isPacked &= segment.columns().get(columnIndexes[column]).isPacked();
         }
-        boolean isWide = RowRanges.countRows(rowRanges) >= Math.max(MIN_INDEXED_ROW_COUNT, segment.rowCount() / 128);
-        List<ValueTest> tests = new ArrayList<>();
-        TimeRanges timeFilter = read.findTimeFilter();
-        int timeIndex = segment.layout().columns().indexOf(segment.layout().timeColumn());
-        if (timeFilter != null && segment.columns().get(timeIndex).isPacked()) {
-            addTest(segment, timeIndex, timeFilter, isWide, tests);
-            timeFilter = null;
-        }
-        List<ColumnPredicate> decodedPredicates = new ArrayList<>();
-        for (ColumnPredicate predicate : predicates) {
-            int columnIndex = columnIndexes[predicate.getScanColumn()];
-            if (predicate.findPackedValues(segment.columns().get(columnIndex)) instanceof TimeRanges values) {
-                addTest(segment, columnIndex, values, isWide, tests);
-            } else {
-                decodedPredicates.add(predicate);
-            }
-        }
+        SegmentFilter filter = new SegmentFilter(read, plan, columnIndexes, pool);
+        BlockSlices slices = null;
+        SegmentCells cells = null;
         for (RowRanges ranges = new RowRanges(segment, rowRanges); ranges.advanceBlock(); ) {
             pool.releaseArrays();
             int block = ranges.getBlock();
-            EncodedBatch rows = read.filterRows(testRows(segment, ranges, tests), block, timeFilter, pool);
-            for (int index = 0; index < decodedPredicates.size() && rows.rowCount() > 0; index++) {
-                ColumnPredicate predicate = decodedPredicates.get(index);
-                rows = predicate.selectRows(
-                        rows, segment.openBlock(columnIndexes[predicate.getScanColumn()], block), pool);
+            int candidateCount = ranges.countBlockRows();
+            if (candidateCount < MIN_SLICED_ROW_COUNT) {
+                emitRows(segment, columnIndexes, block, filter.selectRows(block, ranges.selectRows(pool)), isPacked);
+                continue;
             }
-            if (rows.rowCount() > 0) {
-                emitRows(segment, columnIndexes, block, rows, isPacked);
+            if (slices == null) {
+                slices = new BlockSlices(segment, indexes, pool);
+                cells = isPacked && filter.isSliced() && plan.cells().get() instanceof CellPlan cellPlan
+                        ? SegmentCells.create(cellPlan, segment, columnIndexes)
+                        : null;
+            }
+            slices.openBlock(block);
+            long[] words = filter.selectBySlices(slices, ranges.selectWords(slices.takeBitmap()));
+            int count = SimdSlices.countRows(words);
+            if (cells != null && cells.tryAddRows(slices, words, count)) {
+                rowCount += candidateCount / SLICED_ROWS_PER_ROW;
+            } else if (count > 0) {
+                EncodedBatch rows = count == segment.getBlockRowCount(block)
+                        ? new EncodedBatch(List.of(), null, count)
+                        : BlockSlices.listRows(words, pool);
+                emitRows(segment, columnIndexes, block, filter.selectByOtherTests(block, rows), isPacked);
             }
         }
-        return rowCount - previousRowCount;
+        if (cells != null) {
+            if (weightedRows == null) {
+                weightedRows = new WeightedRows(columns.size(), rows -> cellConsumer.accept(EncodedBatch.of(rows)));
+            }
+            weightedRows.addCells(cells, segment, columnIndexes);
+        }
     }
 
-    /** Passes on the remaining rows, and returns the number of all that the consumer has received. */
+    /** Passes on the remaining rows. Returns the number of all that the consumer has received, plus the cost of the cells in rows. */
     long finishScan() {
         coalescer.flushRows();
+        if (weightedRows != null) {
+            weightedRows.flushRows();
+        }
         return rowCount;
     }
 
-    private void addTest(Segment segment, int columnIndex, TimeRanges values, boolean isWide, List<ValueTest> tests) {
-        LongSummary summary = segment.columns().get(columnIndex).summary();
-        if (!values.encloses(summary.min(), summary.max())) {
-            tests.add(new ValueTest(
-                    columnIndex,
-                    values,
-                    isWide && values.getRangeCount() <= MAX_INDEXED_RANGE_COUNT
-                            ? indexes.findIndex(segment, columnIndex)
-                            : null));
-        }
-    }
-
-    /** Returns the current block's rows that pass {@code tests}, without columns. */
-    private EncodedBatch testRows(Segment segment, RowRanges ranges, List<ValueTest> tests) {
-        int block = ranges.getBlock();
-        int blockRowCount = segment.getBlockRowCount(block);
-        int wordCount = Math.ceilDiv(blockRowCount, Long.SIZE);
-        boolean usesIndexes = ranges.countBlockRows() >= MIN_INDEXED_ROW_COUNT;
-        long[] words = null;
-        for (ValueTest test : tests) {
-            if (usesIndexes && test.index instanceof ColumnIndexes.Index index) {
-                words = words == null ? ranges.selectWords(pool) : words;
-                index.getOrCreateSlices(segment, test.columnIndex, block, pool)
-                        .retainRows(test.values, words, wordCount, pool);
-            }
-        }
-        EncodedBatch rows;
-        if (words == null) {
-            rows = ranges.selectRows(pool);
-        } else {
-            int[] selected = pool.takeInts(wordCount * Long.SIZE);
-            rows = new EncodedBatch(List.of(), null, blockRowCount)
-                    .selectRows(selected, SimdKernels.selectBits(words, wordCount, selected));
-        }
-        for (ValueTest test : tests) {
-            if (rows.rowCount() > 0 && (!usesIndexes || test.index == null)) {
-                long[] values =
-                        segment.openPackedBlock(test.columnIndex, block).readLongs(rows.rows(), rows.rowCount(), pool);
-                rows = TimeFilter.selectRows(rows, values, test.values, pool);
-            }
-        }
-        return rows;
-    }
-
     private void emitRows(Segment segment, int[] columnIndexes, int block, EncodedBatch rows, boolean isPacked) {
+        if (rows.rowCount() == 0) {
+            return;
+        }
         rowCount += rows.rowCount();
         if (isPacked && rows.rowCount() <= MAX_COALESCED_ROW_COUNT) {
             coalescer.addRows(

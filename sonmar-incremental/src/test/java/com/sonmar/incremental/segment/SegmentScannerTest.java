@@ -39,6 +39,8 @@ class SegmentScannerTest extends StoreFixture {
                 "store = 4 AND channel = 'web'",
                 "store = 5 AND amount > 20",
                 "store <> 7",
+                "(store = 7 OR channel = 'app')",
+                "store = 6 AND (id = 5 OR amount > 70 OR channel = 'web')",
                 "id >= 17000",
                 "id <> 12",
                 "channel = 'phone'",
@@ -59,7 +61,8 @@ class SegmentScannerTest extends StoreFixture {
         assertThat(tables.getContext()
                         .scheduler()
                         .getIndexes()
-                        .findIndex(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN)))
-                .isNotNull();
+                        .findIndex(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN))
+                        .isRetained())
+                .isTrue();
     }
 }
