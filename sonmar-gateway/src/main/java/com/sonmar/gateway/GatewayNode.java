@@ -26,7 +26,9 @@ import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.LoadShedder;
 import com.sonmar.gateway.session.QueryAdmission;
 import com.sonmar.gateway.session.QueryLog;
+import com.sonmar.gateway.session.QueryReplay;
 import com.sonmar.gateway.session.QueryStatisticsTable;
+import com.sonmar.gateway.session.RecentQueries;
 import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -71,6 +73,7 @@ public final class GatewayNode implements RoleService {
     private final PgwireServer sqlServer;
     private final @Nullable AuditTableWriter auditWriter;
     private final TemporarySchemaCleaner schemaCleaner;
+    private final QueryReplay queryReplay;
     private final Duration drainTimeout;
     private volatile long drainStartNanos;
 
@@ -124,6 +127,7 @@ public final class GatewayNode implements RoleService {
                 admission,
                 new LoadShedder(settings.get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(settings.get(GatewaySettings.SLOW_QUERY_TIME)),
+                new RecentQueries(metadata.getClock()),
                 auditLog,
                 new TemporarySchemas(context.self().incarnation()),
                 coordinator.getCutResolver(),
@@ -171,6 +175,7 @@ public final class GatewayNode implements RoleService {
                 metadata.getClusterInfo().getObjectPrefix(),
                 settings);
         context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits, queryMemory));
+        queryReplay = new QueryReplay(services, context.dataDirectory(), readinessProbe::isReady);
     }
 
     public static GatewayNode start(NodeContext context) {
@@ -183,7 +188,7 @@ public final class GatewayNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return readinessProbe.isReady();
+        return queryReplay.hasEnded() && readinessProbe.isReady();
     }
 
     @Override
@@ -204,7 +209,8 @@ public final class GatewayNode implements RoleService {
                 writeService;
                 sourceRunner;
                 auditWriter;
-                schemaCleaner) {
+                schemaCleaner;
+                queryReplay) {
             sqlServer.close();
         }
     }

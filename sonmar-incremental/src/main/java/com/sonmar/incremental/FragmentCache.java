@@ -181,6 +181,7 @@ public final class FragmentCache implements AutoCloseable {
                 ViewRecovery.RestoredViews restored =
                         recovery.restoreViews(isOwned, cut -> stores.openStoresAtCut(cut, shards));
                 skipRestore();
+                threads.execute(restored::preloadCells);
                 restored.preloadRows();
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {

@@ -292,6 +292,10 @@ public final class GatewaySession implements Session {
         return lastScannedTables.stream().map(TableDefinition::name).distinct().toList();
     }
 
+    boolean hasScannedTables() {
+        return !lastScannedTables.isEmpty();
+    }
+
     /** Logs {@code error} with the last statement that was parsed or executed. */
     public void logFailure(SonmarException error) {
         if (logEntry != null) {

@@ -270,10 +270,21 @@ final class PlannedStatement implements SessionStatement {
                 session.getTimeZone(),
                 variables.isOn(SessionVariable.CACHE) && overlaid.isEmpty(),
                 new QueryStatistics.Statement(session.getUserId(), shapeHash, sql));
-        return new SessionCalls(session)
-                .runPlan(
-                        overlaid.orElse(plan),
-                        runnable -> session.getServices().queryRunner().run(runnable, cut, options));
+        long startNanos = System.nanoTime();
+        SessionCalls calls = new SessionCalls(session);
+        BatchStream rows = calls.runPlan(
+                overlaid.orElse(plan),
+                runnable -> session.getServices().queryRunner().run(runnable, cut, options));
+        if (statement.kind() == Kind.QUERY
+                && !hasToken
+                && options.cacheEnabled()
+                && !calls.hasCalls()
+                && session.hasScannedTables()) {
+            session.getServices()
+                    .recentQueries()
+                    .recordQuery(session, shapeHash, sql, parameters, System.nanoTime() - startNanos);
+        }
+        return rows;
     }
 
     /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */

@@ -56,6 +56,11 @@ final class SessionCalls {
                 runner.apply(rewritten).readAll().stream().map(this::runCalls).toList());
     }
 
+    /** Returns whether the plan of {@link #runPlan} has acted on a session. */
+    boolean hasCalls() {
+        return !callsByColumn.isEmpty();
+    }
+
     private List<Expression> replaceCalls(List<Expression> outputs) {
         List<Expression> replaced = new ArrayList<>(outputs);
         for (int column = 0; column < outputs.size(); column++) {

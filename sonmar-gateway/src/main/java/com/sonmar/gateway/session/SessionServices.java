@@ -26,6 +26,7 @@ public record SessionServices(
         QueryAdmission admission,
         LoadShedder loadShedder,
         QueryLog queryLog,
+        RecentQueries recentQueries,
         AuditLog auditLog,
         TemporarySchemas temporarySchemas,
         CutResolver cutResolver,

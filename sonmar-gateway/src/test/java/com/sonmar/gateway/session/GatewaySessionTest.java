@@ -23,6 +23,7 @@ import com.sonmar.sql.Planner;
 import com.sonmar.union.Cut;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ class GatewaySessionTest {
                     new QueryAdmission(1, Ticker.systemTicker()),
                     new LoadShedder(Duration.ofSeconds(1), Ticker.systemTicker()),
                     new QueryLog(Duration.ofMinutes(1)),
+                    new RecentQueries(InstantSource.system()),
                     AuditLog.DISABLED,
                     new TemporarySchemas(0),
                     resolver,

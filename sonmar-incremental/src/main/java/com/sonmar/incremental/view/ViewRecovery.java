@@ -52,6 +52,7 @@ public final class ViewRecovery {
     private static final int COPY_COUNT = 4;
 
     private static final int MAX_CONCURRENT_VIEW_COUNT = 2;
+    private static final int MAX_CELL_PRELOAD_COUNT = 128;
 
     private final Views views;
     private final TableSnapshots snapshots;
@@ -179,6 +180,16 @@ public final class ViewRecovery {
             List.of(true, false)
                     .forEach(isFirst ->
                             forEachView(viewsByIsFirst.getOrDefault(isFirst, List.of()), views::preloadRows));
+        }
+
+        /** Reads the summaries of a sample of the views, which caches their files and compiles their scans for new views. */
+        public void preloadCells() {
+            forEachView(
+                    restored.stream()
+                            .filter(view -> !view.getVersion().plan().findHistory().isEmpty())
+                            .limit(MAX_CELL_PRELOAD_COUNT)
+                            .toList(),
+                    views::preloadCells);
         }
 
         /** Steps the views over history before the changes since their states are freed, and then computes the missing states. */

@@ -54,16 +54,20 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
 
     /** Prepares the cube for the next windows of {@code version}, unless new views start from a summary by now. */
     CacheResult readAhead(IncrementalView.Version version, CacheRequest.CubePurpose purpose) {
-        SummaryIndex index = archive.loadSummaries(version.cut().entry());
-        TimeRanges history = version.plan().findHistory().intersect(SummaryTimes.SUPPORTED);
-        if (!index.summaries().isEmpty()
-                && planSummaryRead(version.plan().createStateFragment(), index, history)
-                        .isPresent()) {
+        if (planSummaryRead(version).isPresent()) {
             return CacheResult.of(CacheOutcome.FROM_SUMMARY);
         }
         try (MemoryBudget memory = stepper.pool().createBudget()) {
             return readCube(version, purpose, memory);
         }
+    }
+
+    /** Reads the cells from which a view of {@code version} would start, so that other views find their files cached. */
+    CacheResult preloadCells(IncrementalView.Version version) {
+        try (MemoryBudget memory = stepper.pool().createBudget()) {
+            planSummaryRead(version).ifPresent(read -> scanCells(read, memory));
+        }
+        return CacheResult.of(CacheOutcome.REFRESHED);
     }
 
     /** Starts to load the periods that follow those of {@code version}, if views will start from their segments. */
@@ -148,16 +152,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
         }
-        List<SplitScan> scans;
-        try {
-            scans = read.listCellScans(archive);
-        } catch (SonmarException e) {
-            return Optional.of(CacheResult.of(CacheOutcome.TOO_MANY_ROWS));
-        }
-        List<CacheResult> parts = new ArrayList<>(TaskGroup.mapConcurrently(
-                scans,
-                scans.size(),
-                scan -> CacheResult.catchFailure(() -> stepper.peers().runScan(scan, memory))));
+        List<CacheResult> parts = new ArrayList<>(scanCells(read, memory));
         if (parts.stream().allMatch(CacheResult::hasOutput)) {
             ChangeWindow cells = new ChangeWindow(
                     read.times(), Positions.of(archive.loadCoverage(table).positions()));
@@ -169,6 +164,30 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                     case CHANGES_UNAVAILABLE, FAILED, EVALUATION_ERROR -> CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
                     default -> installState(view, target, List.of(), states, CacheOutcome.FROM_SUMMARY);
                 });
+    }
+
+    private List<CacheResult> scanCells(SummaryRead read, MemoryBudget memory) {
+        List<SplitScan> scans;
+        try {
+            scans = read.listCellScans(archive);
+        } catch (SonmarException e) {
+            return List.of(CacheResult.of(CacheOutcome.FAILED));
+        }
+        return TaskGroup.mapConcurrently(
+                scans,
+                scans.size(),
+                scan -> CacheResult.catchFailure(() -> stepper.peers().runScan(scan, memory)));
+    }
+
+    /** Returns the read with which a view of {@code version} would start. */
+    private Optional<SummaryRead> planSummaryRead(IncrementalView.Version version) {
+        SummaryIndex index = archive.loadSummaries(version.cut().entry());
+        return index.summaries().isEmpty()
+                ? Optional.empty()
+                : planSummaryRead(
+                        version.plan().createStateFragment(),
+                        index,
+                        version.plan().findHistory().intersect(SummaryTimes.SUPPORTED));
     }
 
     /** Returns nothing unless a summary covers all of {@code history}. */

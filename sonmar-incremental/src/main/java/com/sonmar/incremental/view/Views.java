@@ -252,6 +252,14 @@ public final class Views {
         return stepper.preloadRows(view.getVersion());
     }
 
+    CacheResult preloadCells(IncrementalView view) {
+        IncrementalView.Version last = view.getVersion();
+        return snapshots
+                .findNewestContent(last.cut())
+                .map(cut -> starter.preloadCells(new IncrementalView.Version(last.plan(), cut)))
+                .orElse(CacheResult.of(CacheOutcome.REFRESHED));
+    }
+
     /** Computes the state of a known view for its last window. The result has no batches. */
     CacheResult startIdleView(IncrementalView view, Positions positions) {
         IncrementalView.Version last = view.getVersion();

@@ -22,6 +22,7 @@ import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.LoadShedder;
 import com.sonmar.gateway.session.QueryAdmission;
 import com.sonmar.gateway.session.QueryLog;
+import com.sonmar.gateway.session.RecentQueries;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.session.TemporarySchemas;
@@ -87,6 +88,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new QueryAdmission(2, Ticker.systemTicker()),
                 new LoadShedder(context.settings().get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
                 new QueryLog(context.settings().get(GatewaySettings.SLOW_QUERY_TIME)),
+                new RecentQueries(metadata.getClock()),
                 AuditLog.DISABLED,
                 new TemporarySchemas(0),
                 coordinator.getCutResolver(),

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -129,6 +130,17 @@ class SummaryTest {
         String panel = startFromSummary(query);
         checker.checkRefresh(panel);
         checker.checkRefresh(panel.replace("03:10:07", "04:20:00"));
+    }
+
+    @Test
+    void eachGroupKeepsTheScaleOfItsOwnValues() throws SQLException {
+        String value = "CASE WHEN kind = 'kind1' THEN price WHEN kind = 'kind0' THEN amount ELSE 1 END";
+        String query = "SELECT kind, sum(" + value + "), max(kind) FROM events WHERE t < '2025-01-01' AND %s GROUP BY 1";
+        waitForSummary(query.replace("t < '2025-01-01' AND", ""));
+        assertThat(checker.explainRefresh(addNewLiteral(query))).contains("a summary");
+        assertThat(checker.checkRefresh(addNewLiteral(query)).rows())
+                .extracting(row -> new BigDecimal(row.get(1)).scale())
+                .containsExactlyInAnyOrder(0, 2, 3);
     }
 
     @Test
