@@ -110,7 +110,9 @@ record SummaryScanner(
             TableEntry table, Fragment fragment, BiFunction<List<SplitScan>, CacheUse, R> runner) {
         advisor.recordQuery(table, fragment);
         SummaryIndex index = archive.loadSummaries(table);
+        // Only a view subtracts the rows that the log supersedes.
         if (index.summaries().isEmpty()
+                || table.definition().isKeyed()
                 || !(SummaryQuery.analyze(fragment)
                                 .flatMap(query -> query.planRead(index))
                                 .orElse(null)
@@ -120,7 +122,7 @@ record SummaryScanner(
         String explanation =
                 "a summary " + formatDimensions(table, read.layout().definition());
         try {
-            List<SplitScan> scans = new ArrayList<>(read.listCellScans(archive));
+            List<SplitScan> scans = new ArrayList<>(read.listCellScans(archive, false));
             scans.addAll(read.listRowScans(archive, table, cut.getCut().positions()));
             scans.forEach(scan -> usage.addScannedBytes(Split.estimateArchiveBytes(
                     scan.splits(),

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The summaries of one snapshot of an append-only table.
+ * The summaries of one snapshot.
  *
  * @param stateVersion the {@link #STATE_VERSION} of the cells
  * @param changedDays the times, in whole UTC days, whose rows have changed without their cells; no summary is valid for them

@@ -43,9 +43,6 @@ final class SummaryDeclarations {
         if (aggregate == null || table == null || view.sources().size() != 1 || !view.dependsOn(table.id())) {
             throw createError(view, "its query must aggregate one table, with no join, subquery or other view");
         }
-        if (table.isKeyed()) {
-            throw createError(view, "table \"" + table.name() + "\" has a primary key");
-        }
         if (!TimeColumn.hasMicroseconds(table)) {
             throw createError(view, "table \"" + table.name() + "\" has no time_column of a timestamp type");
         }
@@ -55,7 +52,8 @@ final class SummaryDeclarations {
                 .orElseThrow(
                         () -> createError(
                                 view,
-                                "its aggregates must be count, sum, avg, min, max, stddev or variance, without DISTINCT, of a column or"
+                                "its aggregates must be count, sum, avg, stddev or variance, or min or max on a table without a primary key,"
+                                        + " without DISTINCT, of a column or"
                                         + " of numeric +, - and * (cast integer operands to numeric), and it must not divide the time column into periods shorter than a minute"));
         return new DeclaredSummary(
                 table.id(), query.definition(), query.times().findMinTime(), query.findMaxBucketMicros(SAMPLE));

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.summary;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.schema.Column;
@@ -13,12 +14,16 @@ import com.sonmar.execution.aggregate.StoredStates;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The columns of a summary's cells: the start of the time bucket, the dimensions, and the state columns of each measure. */
+/**
+ * The columns of a summary's cells: the start of the time bucket, the dimensions, and the state columns of each measure. On a keyed
+ * table, one more key tells the cells of superseded and deleted rows, which a query subtracts, from those of added rows.
+ */
 public record CellLayout(TableDefinition table, SummaryDefinition definition) {
     /** Returns the cells as an append-only table, as which their files are written and scanned. */
     public TableDefinition createCellTable() {
@@ -31,16 +36,18 @@ public record CellLayout(TableDefinition table, SummaryDefinition definition) {
 
     /** Returns an empty table whose states are cells. */
     public GroupTable createGroupTable() {
-        return new GroupTable(ColumnMapping.getTypes(listKeys()), listAggregates());
+        return new GroupTable(ColumnMapping.getTypes(listKeys(false)), listAggregates());
     }
 
-    /** Returns the time column and the dimensions, as references to the table's columns. */
-    public List<Expression> listKeys() {
-        return Stream.concat(
-                        Stream.of(requireNonNull(table.timeColumn())),
-                        definition.dimensions().stream().map(field -> field.findIndex(table)))
-                .map(this::referenceColumn)
-                .toList();
+    /** Returns the keys of a row's cell, over the table's columns. */
+    public List<Expression> listKeys(boolean isRemoval) {
+        checkArgument(table.isKeyed() || !isRemoval, "append-only table %s has no cells of removed rows", table.name());
+        List<Expression> keys = new ArrayList<>(List.of(referenceColumn(requireNonNull(table.timeColumn()))));
+        definition.dimensions().forEach(field -> keys.add(referenceColumn(field.findIndex(table))));
+        if (table.isKeyed()) {
+            keys.add(isRemoval ? Expressions.TRUE : Expressions.FALSE);
+        }
+        return keys;
     }
 
     /** Returns the measures, over the table's columns. */
@@ -52,10 +59,14 @@ public record CellLayout(TableDefinition table, SummaryDefinition definition) {
         return 1 + definition.dimensions().indexOf(field);
     }
 
+    /** Returns the cell column that is true for removed rows. Only a keyed table's cells have it. */
+    int findRemovalColumn() {
+        return 1 + definition.dimensions().size();
+    }
+
     /** Returns the cell columns with the state of {@code measure}. */
     List<Expression> listStateColumns(SummaryDefinition.Measure measure) {
-        int firstColumn = 1
-                + definition.dimensions().size()
+        int firstColumn = listKeys(false).size()
                 + definition.measures().stream()
                         .takeWhile(earlier -> !earlier.equals(measure))
                         .mapToInt(earlier ->

@@ -56,11 +56,13 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                     List.of("var_samp", "var_pop", "stddev_samp", "stddev_pop", "counted_variance"), _ -> "var_samp"))
             .buildOrThrow();
 
-    /** Returns nothing unless the fragment aggregates columns and {@link Formulas} of an append-only table, by columns and minutes. */
+    private static final List<String> EXTREMUMS = List.of("min", "max");
+
+    /** Returns nothing unless the fragment aggregates columns and {@link Formulas}, by columns and minutes. A keyed table's states must subtract. */
     public static Optional<SummaryQuery> analyze(Fragment fragment) {
         TableDefinition table = fragment.table();
         FlatFragment flat =
-                table.isKeyed() || !TimeColumn.hasMicroseconds(table) ? null : FlatFragment.flatten(fragment);
+                TimeColumn.hasMicroseconds(table) ? FlatFragment.flatten(fragment) : null;
         CubePlan plan = flat == null
                         || !flat.aggregates().stream()
                                 .allMatch(call -> !call.distinct()
@@ -81,7 +83,9 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                                 .skip(1)))
                 .map(call -> findMeasure(call, table, cube))
                 .toList();
-        if (measures.stream().anyMatch(Optional::isEmpty)) {
+        if (measures.stream()
+                .anyMatch(measure -> measure.isEmpty()
+                        || (table.isKeyed() && EXTREMUMS.contains(measure.get().function())))) {
             return Optional.empty();
         }
         return Optional.of(new SummaryQuery(
@@ -191,7 +195,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
         TableDefinition table = fragment.table();
         CubeDefinition cube = plan.cube();
         List<Expression> columns = new ArrayList<>(List.of(
-                new Expression.ColumnReference(0, layout.listKeys().getFirst().type())));
+                new Expression.ColumnReference(0, layout.listKeys(false).getFirst().type())));
         cube.dimensions()
                 .forEach(column -> columns.add(new Expression.ColumnReference(
                         layout.findDimensionColumn(getField(column, table, cube)), column.type())));

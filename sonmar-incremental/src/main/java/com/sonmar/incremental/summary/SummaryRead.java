@@ -10,6 +10,7 @@ import com.sonmar.archive.summary.Summary;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
@@ -75,19 +76,25 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
                 .sum();
     }
 
-    /** Returns the scans of the cells. Their outputs are partial states of the query. It throws if a page is damaged. */
-    public List<SplitScan> listCellScans(Archive archive) {
+    /**
+     * Returns the scans of the cells of added rows, or of removed ones. Their outputs are partial states of the query. It throws if a
+     * page is damaged.
+     */
+    public List<SplitScan> listCellScans(Archive archive, boolean isRemoval) {
+        if (isRemoval && !layout.table().isKeyed()) {
+            return List.of();
+        }
         TableEntry cellTable = new TableEntry(layout.createCellTable(), List.of(), null, false);
         return parts.stream()
                 .map(part -> new SplitScan(
                         cellTable,
-                        createCellFragment(cellTable.definition(), part.times),
+                        createCellFragment(cellTable.definition(), part.times, isRemoval),
                         toSplits(part.listFiles(archive))))
                 .filter(scan -> !scan.splits().isEmpty())
                 .toList();
     }
 
-    /** Returns the scans of the other rows of {@code table} at {@code positions}: the archived ones with other times, and the log's. */
+    /** Returns the scans of the other rows of the append-only {@code table} at {@code positions}: the archived ones with other times, and the log's. */
     public List<SplitScan> listRowScans(Archive archive, TableEntry table, List<Long> positions) {
         Fragment fragment = query.fragment();
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
@@ -132,13 +139,20 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
     }
 
     /** Runs the stages of the query's cube plan, each of which keeps all of its columns, on the cell columns that they need. */
-    private Fragment createCellFragment(TableDefinition cellTable, TimeRanges buckets) {
+    private Fragment createCellFragment(TableDefinition cellTable, TimeRanges buckets, boolean isRemoval) {
         CubePlan plan = query.plan();
         List<Expression> cellColumns = query.mapCubeColumns(layout);
-        List<Integer> scanColumns = cellColumns.stream()
+        List<Integer> scanColumns = new ArrayList<>(cellColumns.stream()
                 .map(column -> ((Expression.ColumnReference) column).index())
                 .distinct()
-                .toList();
+                .toList());
+        List<Expression> cellConditions = new ArrayList<>();
+        if (layout.table().isKeyed()) {
+            Expression removal = new Expression.ColumnReference(scanColumns.size(), DataType.BOOLEAN);
+            scanColumns.add(layout.findRemovalColumn());
+            cellConditions.add(isRemoval ? removal : Expressions.not(removal));
+        }
+        cellConditions.add(SummaryTimes.createPredicate(cellColumns.getFirst(), buckets));
         int shift = scanColumns.size() - cellColumns.size();
         UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(
                 expression,
@@ -166,7 +180,7 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
         stages.add(
                 (int) stages.stream().takeWhile(Stage.Filter.class::isInstance).count(),
                 new Stage.Filter(
-                        SummaryTimes.createPredicate(cellColumns.getFirst(), buckets),
+                        Expressions.and(cellConditions),
                         listIndexes(scanColumns.size())));
         Map<Integer, List<ValueRange>> ranges =
                 new HashMap<>(TimeColumn.toBounds(cellTable, buckets).ranges());

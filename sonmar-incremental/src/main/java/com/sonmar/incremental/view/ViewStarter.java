@@ -28,6 +28,7 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Computes a view's first state from the cheapest source: the view of a nearby window, a summary, a cube, or the segments alone. */
 record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, TableDemand demand) {
@@ -60,6 +61,11 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         try (MemoryBudget memory = stepper.pool().createBudget()) {
             return readCube(version, purpose, memory);
         }
+    }
+
+    /** Returns whether only a view can read the summary that covers the history of {@code version}. */
+    boolean hasKeyedSummary(IncrementalView.Version version) {
+        return version.cut().getDefinition().isKeyed() && planSummaryRead(version).isPresent();
     }
 
     /** Reads the cells from which a view of {@code version} would start, so that other views find their files cached. */
@@ -147,7 +153,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                         .orElse(null)
                 instanceof SummaryRead read)) {
             // Some stored states, such as a maximum of text, cannot start a retractable one.
-            return history.getLength() > MAX_UNSUMMARIZED_MICROS
+            return history.getLength() > MAX_UNSUMMARIZED_MICROS && !table.definition().isKeyed()
                     ? planSummaryRead(target.plan().getFragment(), index, history)
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
@@ -167,16 +173,26 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     }
 
     private List<CacheResult> scanCells(SummaryRead read, MemoryBudget memory) {
-        List<SplitScan> scans;
+        record CellScan(SplitScan scan, boolean isRemoval) {}
+        List<CellScan> scans;
         try {
-            scans = read.listCellScans(archive);
+            scans = Stream.of(false, true)
+                    .flatMap(isRemoval ->
+                            read.listCellScans(archive, isRemoval).stream().map(scan -> new CellScan(scan, isRemoval)))
+                    .toList();
         } catch (SonmarException e) {
             return List.of(CacheResult.of(CacheOutcome.FAILED));
         }
         return TaskGroup.mapConcurrently(
                 scans,
                 scans.size(),
-                scan -> CacheResult.catchFailure(() -> stepper.peers().runScan(scan, memory)));
+                cells -> CacheResult.catchFailure(() -> {
+                    CacheResult states = stepper.peers().runScan(cells.scan, memory);
+                    return cells.isRemoval
+                            ? CacheResult.ofDelta(
+                                    states.getOutcome(), states.summary().readRowCount(), List.of(), states.batches())
+                            : states;
+                }));
     }
 
     /** Returns the read with which a view of {@code version} would start. */

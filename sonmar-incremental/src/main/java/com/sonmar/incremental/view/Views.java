@@ -154,7 +154,9 @@ public final class Views {
         IncrementalView view = existing.orElseGet(() -> registry.getOrCreateView(key, target));
         if (existing.isPresent() || demand.isSharedHistory(target.plan())) {
             view.recordUse(IncrementalView.Usage.REFRESHED);
-        } else if (!isShared && registry.findNearestView(key, target.plan()).isEmpty()) {
+        } else if (!isShared
+                && registry.findNearestView(key, target.plan()).isEmpty()
+                && !starter.hasKeyedSummary(target)) {
             // A query that is never repeated costs least as a scan, which can spill and obeys its user's limits.
             return CacheResult.of(CacheOutcome.FIRST_EXECUTION);
         }

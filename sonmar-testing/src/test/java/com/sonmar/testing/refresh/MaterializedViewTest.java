@@ -98,6 +98,53 @@ class MaterializedViewTest {
     }
 
     @Test
+    void viewOfAKeyedTableFollowsUpdatesAndDeletes() throws SQLException {
+        cluster.execute(
+                "DROP TABLE events",
+                FactRow.writeCreateTable("events", true),
+                writeInsert(0, 50_000),
+                "CALL sonmar.tier('events')",
+                "DELETE FROM events WHERE id % 13 = 0",
+                "CALL sonmar.tier('events')",
+                CREATE_DAILY.replace("max(quantity)", "stddev(amount)"));
+        for (int round = 1; round <= 4; round++) {
+            // The first update changes no count, and the last delete empties a group.
+            for (String change : List.of(
+                    "UPDATE events SET amount = amount + 1, score = score * 1e30 WHERE id %% 17 = %d",
+                    "UPDATE events SET t = t + interval '31 hours', kind = 'kind1', store = 2 WHERE id %% 19 = %d",
+                    "UPDATE events SET t = CASE WHEN t IS NULL THEN timestamptz '2024-03-11' END WHERE id %% 23 = %d",
+                    "DELETE FROM events WHERE kind = 'kind0' AND t::date = date '2024-03-08' + %d")) {
+                cluster.execute(change.formatted(round));
+            }
+            cluster.execute(writeInsert(50_001 + round * 100, 50_050 + round * 100));
+            checkKeyedQueries();
+            cluster.execute("CALL sonmar.tier('events')");
+            if (round == 3) {
+                cluster.execute("CALL sonmar.compact('events')");
+            }
+            checkKeyedQueries();
+        }
+    }
+
+    /** A worker that has adopted a newer snapshot than a query's cut may leave that query to a scan. */
+    private void checkKeyedQueries() throws SQLException {
+        waitForBackfill();
+        try (RefreshChecker checker = new RefreshChecker(cluster, "America/New_York")) {
+            for (String query : List.of(
+                    "SELECT * FROM daily WHERE %s",
+                    "SELECT count(*), sum(amount), avg(score) FROM events WHERE store = 2 AND %s",
+                    "SELECT store, avg(amount) FROM events WHERE t >= '2024-03-10 01:02:03' AND %s GROUP BY 1")) {
+                await().atMost(TIMEOUT)
+                        .pollInSameThread()
+                        .pollDelay(Duration.ZERO)
+                        .until(() -> checker.explainRefresh(addNewLiteral(query)).contains("a summary"));
+                assertThat(checker.checkRefresh(addNewLiteral(query)).rows()).isNotEmpty();
+            }
+            checker.checkRefresh(addNewLiteral("SELECT kind, max(amount), count(*) FROM events WHERE %s GROUP BY 1"));
+        }
+    }
+
+    @Test
     void timeFilterAndTimeKeyDetermineTheCoverageAndTheBucket() throws SQLException {
         cluster.execute(writeInsert(0, 50_000), "CALL sonmar.tier('events')", """
                 CREATE MATERIALIZED VIEW minutely AS SELECT date_trunc('minute', t) AS period, kind, count(*) FROM events
@@ -139,7 +186,7 @@ class MaterializedViewTest {
         for (String query : List.of(
                 "SELECT 1",
                 "TABLE events",
-                "SELECT count(*) FROM keyed",
+                "SELECT max(amount) FROM keyed",
                 "SELECT count(*) FROM timeless",
                 "SELECT count(*) FROM plain",
                 "SELECT count(*) FROM events JOIN timeless USING (id)",

@@ -56,23 +56,24 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
      * Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. As many
      * further files are fetched meanwhile.
      */
-    void addRows(TableDefinition table, List<ArchiveFile> files, List<Target> targets, int threadCount) {
+    void addRows(TableDefinition table, List<FileRows> inputs, List<Target> targets, int threadCount) {
         Semaphore threads = new Semaphore(threadCount);
         try (TaskGroup tasks = new TaskGroup(2 * threadCount)) {
-            for (ArchiveFile file : files) {
+            for (FileRows input : inputs) {
+                IntegerRange range = input.file().sortRange();
                 List<Target> fileTargets = targets.stream()
-                        .filter(target -> target.times.overlaps(
-                                file.sortRange().min(), file.sortRange().max()))
+                        .filter(target -> target.times.overlaps(range.min(), range.max()))
                         .toList();
                 if (!fileTargets.isEmpty()) {
-                    tasks.submit(() -> addFile(table, file, fileTargets, threads));
+                    tasks.submit(() -> addFile(table, input, fileTargets, threads));
                 }
             }
             tasks.awaitCompletion();
         }
     }
 
-    private void addFile(TableDefinition table, ArchiveFile file, List<Target> targets, Semaphore threads) {
+    private void addFile(TableDefinition table, FileRows input, List<Target> targets, Semaphore threads) {
+        ArchiveFile file = input.file();
         List<Integer> columns = Stream.concat(
                         Stream.of(requireNonNull(table.timeColumn())),
                         targets.stream()
@@ -82,30 +83,34 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                 .distinct()
                 .toList();
         TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
-        RoaringBitmap deletedRows = reader.loadDeletedRows(file);
+        RoaringBitmap selectedRows = input.rowLoader().get();
         List<Iterator<FileBatch>> rowGroups = TaskGroup.mapConcurrently(
-                reader.listRowGroups(table, file, TimeColumn.toBounds(table, times)),
+                reader.listRowGroups(table, file, TimeColumn.toBounds(table, times)).stream()
+                        .filter(rowGroup -> selectedRows.intersects(
+                                rowGroup.firstRow(), (long) rowGroup.firstRow() + rowGroup.rowCount()))
+                        .toList(),
                 MAX_FETCH_COUNT,
                 rowGroup -> reader.readRowGroup(table, file, rowGroup, columns));
         Iterator<Batch> batches =
-                Iterators.transform(Iterators.concat(rowGroups.iterator()), rows -> rows.selectLiveRows(deletedRows));
+                Iterators.transform(Iterators.concat(rowGroups.iterator()), rows -> FileRows.selectRows(rows, selectedRows));
+        Iterator<Batch> nonemptyBatches = Iterators.filter(batches, rows -> rows.rowCount() > 0);
         try {
             threads.acquire();
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         }
         try {
-            pool.runJob(() -> aggregateRows(file, columns, batches, targets));
+            pool.runJob(() -> aggregateRows(input, columns, nonemptyBatches, targets));
         } finally {
             threads.release();
         }
     }
 
-    private ArchiveFile aggregateRows(
-            ArchiveFile file, List<Integer> columns, Iterator<Batch> batches, List<Target> targets) {
+    private FileRows aggregateRows(
+            FileRows input, List<Integer> columns, Iterator<Batch> batches, List<Target> targets) {
         MemoryBudget budget = new MemoryBudget(maxBytes);
         List<FragmentExecutor> executors = targets.stream()
-                .map(target -> createExecutor(target, file, columns, budget))
+                .map(target -> createExecutor(target, input, columns, budget))
                 .toList();
         List<Consumer<Batch>> sinks =
                 executors.stream().map(FragmentExecutor::createSink).toList();
@@ -113,15 +118,16 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
         for (int index = 0; index < targets.size(); index++) {
             executors.get(index).finish(Runnable::run).forEach(targets.get(index)::addCells);
         }
-        return file;
+        return input;
     }
 
     /** Only a file with a day is known to have no NULL time. */
     private static FragmentExecutor createExecutor(
-            Target target, ArchiveFile file, List<Integer> columns, MemoryBudget budget) {
+            Target target, FileRows input, List<Integer> columns, MemoryBudget budget) {
+        ArchiveFile file = input.file();
         CellLayout layout = target.cells.getLayout();
         UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, columns::indexOf);
-        List<Expression> keys = new ArrayList<>(Plans.rewriteAll(layout.listKeys(), remap));
+        List<Expression> keys = new ArrayList<>(Plans.rewriteAll(layout.listKeys(input.isRemoval()), remap));
         Expression time = keys.getFirst();
         keys.set(
                 0,

@@ -1,6 +1,6 @@
 package com.sonmar.tiering.summary;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
@@ -30,15 +30,19 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.tiering.WriterPool;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +109,7 @@ public final class SummaryMaintainer {
         }
         try {
             return round.withSummaries(
-                    addRows(head.definition(), index, Transforms.mapList(round.addedFiles(), WrittenFile::file)));
+                    addRows(head.definition(), index, listRoundRows(round)));
         } catch (RuntimeException e) {
             Futures.checkInterrupted();
             LOGGER.warn(
@@ -152,7 +156,18 @@ public final class SummaryMaintainer {
         return hasWorked;
     }
 
-    private SummaryIndex addRows(TableDefinition table, SummaryIndex index, List<ArchiveFile> files) {
+    private List<FileRows> listRoundRows(SnapshotChange.Tiering round) {
+        Map<ArchiveFile, RoaringBitmap> deletedRows = new HashMap<>(round.deletedRows());
+        List<FileRows> inputs = new ArrayList<>();
+        for (WrittenFile added : round.addedFiles()) {
+            RoaringBitmap deleted = Objects.requireNonNullElseGet(deletedRows.remove(added.file()), RoaringBitmap::new);
+            inputs.add(FileRows.ofLiveRows(added.file(), () -> deleted));
+        }
+        deletedRows.forEach((file, deleted) -> inputs.add(FileRows.ofNewDeletes(aggregator.reader(), file, () -> deleted)));
+        return inputs;
+    }
+
+    private SummaryIndex addRows(TableDefinition table, SummaryIndex index, List<FileRows> inputs) {
         List<Summary> summaries = index.summaries().stream()
                 .filter(summary -> summary.definition().matchesTable(table))
                 .toList();
@@ -163,7 +178,7 @@ public final class SummaryMaintainer {
             targets.add(new CellAggregator.Target(
                     writers.getLast().getCells(), SummaryTimes.findValidTimes(index, summary)));
         }
-        aggregator.addRows(table, files, targets, aggregator.pool().getThreadCount());
+        aggregator.addRows(table, inputs, targets, aggregator.pool().getThreadCount());
         return index.withSummaries(aggregator
                 .pool()
                 .runJobs(
@@ -174,11 +189,15 @@ public final class SummaryMaintainer {
     private boolean needsCleanup(TableEntry head) {
         SummaryIndex index = archive.loadSummaries(head);
         return !index.changedDays().isEmpty()
-                || !index.summaries().stream().allMatch(summary -> isNeeded(head.definition(), summary));
+                || !index.summaries().stream().allMatch(summary -> isNeeded(head, summary));
     }
 
-    private boolean isNeeded(TableDefinition table, Summary summary) {
-        return summary.definition().matchesTable(table)
+    /** A backfill writes at most one cell for each row, but a keyed table's old pages gain cells with each change of their rows. */
+    private boolean isNeeded(TableEntry head, Summary summary) {
+        return summary.definition().matchesTable(head.definition())
+                && (!head.definition().isKeyed()
+                        || summary.grains().getFirst().computeTotals().cellCount()
+                                <= 2 * archive.loadSnapshot(head).getRowCount() + limits.getMaxCellCount())
                 && (!summary.declared() || access.listDeclarations().stream().anyMatch(summary::serves));
     }
 
@@ -190,7 +209,7 @@ public final class SummaryMaintainer {
         return commitIndex(
                 head,
                 SummaryIndex.of(index.summaries().stream()
-                        .filter(summary -> isNeeded(table, summary))
+                        .filter(summary -> isNeeded(head, summary))
                         .flatMap(summary ->
                                 readUnlessDamaged(table, () -> compactor.removeDays(table, summary, changedDays))
                                         .stream())
@@ -308,24 +327,24 @@ public final class SummaryMaintainer {
                 .mapToObj(index -> new CellAggregator.Target(
                         writers.get(index).getCells(), backfills.get(index).times()))
                 .toList();
-        Consumer<List<ArchiveFile>> addFiles = files -> {
+        Consumer<List<FileRows>> addInputs = inputs -> {
             aggregator.addRows(
-                    table, files, targets, Math.max(1, aggregator.pool().getThreadCount() / 2));
+                    table, inputs, targets, Math.max(1, aggregator.pool().getThreadCount() / 2));
             aggregator.pool().runJobs(writers, writer -> {
                 writer.getCells().flushCells();
                 return writer;
             });
         };
-        addFiles.accept(scannedFiles);
+        addInputs.accept(Transforms.mapList(scannedFiles, this::selectLiveRows));
         return updateSummaries((head, summaries) -> {
-            // Files are immutable, so the cells are those of the head once its other files are added, provided that it
-            // has
-            // all scanned ones. Otherwise, as after a compaction, an import or a TRUNCATE, the step is repeated later.
-            Set<ArchiveFile> files = Set.copyOf(listFiles(head, times));
-            if (head.archive() == null || needsCleanup(head) || !files.containsAll(scannedFiles)) {
+            // After a compaction, an import or a TRUNCATE, the step is repeated later.
+            Optional<List<FileRows>> changes = head.archive() == null || needsCleanup(head)
+                    ? Optional.empty()
+                    : findChanges(table, scannedFiles, listFiles(head, times));
+            if (changes.isEmpty()) {
                 return summaries;
             }
-            addFiles.accept(List.copyOf(Sets.difference(files, Set.copyOf(scannedFiles))));
+            addInputs.accept(changes.get());
             List<Summary> updated = new ArrayList<>(summaries);
             for (int index = 0; index < backfills.size(); index++) {
                 if (backfills.get(index).summary().definition().matchesTable(head.definition())) {
@@ -334,6 +353,32 @@ public final class SummaryMaintainer {
             }
             return updated;
         });
+    }
+
+    /**
+     * Returns what turns the cells of {@code scannedFiles} into those of {@code files}, unless a scanned file is gone or has erased rows.
+     * Files are immutable, and their deletion vectors only grow.
+     */
+    private Optional<List<FileRows>> findChanges(
+            TableDefinition table, List<ArchiveFile> scannedFiles, List<ArchiveFile> files) {
+        Map<String, ArchiveFile> filesByPath = new LinkedHashMap<>(Maps.uniqueIndex(files, ArchiveFile::path));
+        List<FileRows> changes = new ArrayList<>();
+        for (ArchiveFile scanned : scannedFiles) {
+            ArchiveFile current = filesByPath.remove(scanned.path());
+            if (!scanned.equals(current)) {
+                if (current == null || !table.isKeyed()) {
+                    return Optional.empty();
+                }
+                changes.add(FileRows.ofNewDeletes(
+                        aggregator.reader(), scanned, () -> aggregator.reader().loadDeletedRows(current)));
+            }
+        }
+        filesByPath.values().forEach(file -> changes.add(selectLiveRows(file)));
+        return Optional.of(changes);
+    }
+
+    private FileRows selectLiveRows(ArchiveFile file) {
+        return FileRows.ofLiveRows(file, () -> aggregator.reader().loadDeletedRows(file));
     }
 
     private List<ArchiveFile> listFiles(TableEntry entry, TimeRanges times) {

@@ -29,6 +29,8 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.tiering.TieringFixture;
 import com.sonmar.tiering.WriterPool;
+import com.sonmar.incremental.summary.CellLayout;
+import com.sonmar.execution.aggregate.GroupTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,12 +63,16 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     private SummaryMaintainer maintainer;
 
     SummaryFixture(Path directory, List<Column> columns, SummaryLimits limits) {
+        this(directory, columns, List.of(), limits);
+    }
+
+    SummaryFixture(Path directory, List<Column> columns, List<Integer> primaryKey, SummaryLimits limits) {
         this.limits = limits;
         cluster = new TieringFixture(directory, Map.of());
         cluster.stopNode("tiering-1");
         archive = cluster.archive;
         reader = new ArchiveReader(cluster.store, 0);
-        table = cluster.createTable(columns, List.of(), 0);
+        table = cluster.createTable(columns, primaryKey, 0);
         TaskLease lease = cluster.metadata.getTaskLeases().tryAcquire("test").orElseThrow();
         locations = new ObjectLocations(cluster.getTableLocation(table), lease.getId());
         committer = new ArchiveCommitter(archive, cluster.metadata.getCatalogStore(), lease, locations);
@@ -103,7 +109,7 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     }
 
     List<WrittenFile> writeRows(List<Batch> batches) {
-        DataFileWriter writer = new DataFileWriter(cluster.store, locations, table, ArchiveFile.ANY_SHARD, 1 << 28);
+        DataFileWriter writer = new DataFileWriter(cluster.store, locations, table, table.isKeyed() ? 0 : ArchiveFile.ANY_SHARD, 1 << 28);
         for (Batch rows : batches) {
             Vector zeros = LongVector.of(new long[rows.rowCount()]);
             writer.appendRows(Batches.appendColumns(rows, Batch.of(zeros, zeros, zeros)));
@@ -176,6 +182,17 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     List<ArchiveFile> listCellFiles(Summary.Grain grain) {
         return Stream.concat(grain.files().stream(), archive.getSummaryStore().loadFiles(grain.pages()).stream())
                 .toList();
+    }
+
+    /** Returns the keys and the results of the merged cells of {@code grain}. */
+    Batch readResults(Summary summary, Summary.Grain grain) {
+        CellLayout layout = new CellLayout(getCachedHead().definition(), summary.definition());
+        TableDefinition cellTable = layout.createCellTable();
+        GroupTable groups = layout.createGroupTable();
+        List<Integer> columns =
+                IntStream.range(0, cellTable.columns().size()).boxed().toList();
+        listCellFiles(grain).forEach(file -> reader.readLiveRows(cellTable, file, columns, groups::mergeStates));
+        return groups.getResults();
     }
 
     @Override

@@ -363,7 +363,7 @@ class SummaryMaintainerTest {
                     }
                 }
                 Map<List<Object>, List<Long>> actual =
-                        readCells(new CellLayout(head.definition(), summary.definition()), grain);
+                        readCells(summary, grain);
                 actual.keySet().removeIf(key -> changedDays.contains((Long) key.getFirst()));
                 assertThat(Maps.difference(actual, expected).toString()).isEqualTo("equal");
             }
@@ -371,14 +371,8 @@ class SummaryMaintainerTest {
     }
 
     /** Returns the count and the sum by bucket and store. */
-    private Map<List<Object>, List<Long>> readCells(CellLayout layout, Summary.Grain grain) {
-        TableDefinition cellTable = layout.createCellTable();
-        GroupTable groups = layout.createGroupTable();
-        List<Integer> columns =
-                IntStream.range(0, cellTable.columns().size()).boxed().toList();
-        fixture.listCellFiles(grain)
-                .forEach(file -> fixture.reader.readLiveRows(cellTable, file, columns, groups::mergeStates));
-        Batch results = groups.getResults();
+    private Map<List<Object>, List<Long>> readCells(Summary summary, Summary.Grain grain) {
+        Batch results = fixture.readResults(summary, grain);
         Map<List<Object>, List<Long>> cells = new HashMap<>();
         for (int row = 0; row < results.rowCount(); row++) {
             cells.put(
