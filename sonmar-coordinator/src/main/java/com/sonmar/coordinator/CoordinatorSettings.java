@@ -33,7 +33,7 @@ public final class CoordinatorSettings {
 
     public static final Setting<Integer> SUMMARY_MIN_ROWS = Setting.ofInteger(
             "summary.min-rows",
-            500_000_000,
+            20_000_000,
             0,
             Integer.MAX_VALUE,
             "An aggregation that recurs over this many archived rows, older than 11 minutes, gets a summary; 0 creates none.");

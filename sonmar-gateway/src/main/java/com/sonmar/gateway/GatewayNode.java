@@ -188,7 +188,7 @@ public final class GatewayNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return queryReplay.hasEnded() && readinessProbe.isReady();
+        return queryReplay.isReady() && readinessProbe.isReady();
     }
 
     @Override

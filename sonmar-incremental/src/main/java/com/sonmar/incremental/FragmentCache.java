@@ -181,8 +181,8 @@ public final class FragmentCache implements AutoCloseable {
                 ViewRecovery.RestoredViews restored =
                         recovery.restoreViews(isOwned, cut -> stores.openStoresAtCut(cut, shards));
                 skipRestore();
-                threads.execute(restored::preloadCells);
                 restored.preloadRows();
+                threads.execute(() -> restored.preloadCells(committedPositions));
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {
                 LOGGER.warn("Some saved views are not restored: {}", e.getMessage());

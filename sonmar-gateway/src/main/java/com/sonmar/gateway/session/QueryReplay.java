@@ -34,7 +34,11 @@ public final class QueryReplay implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryReplay.class);
     private static final String FILE_NAME = "recent-queries";
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Writes also wait for a healthy gateway, so a longer replay, as while workers start, continues beside the clients. */
+    private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int THREAD_COUNT = 4;
 
@@ -43,7 +47,7 @@ public final class QueryReplay implements AutoCloseable {
 
     private final SessionServices services;
     private final Path file;
-    private final CompletableFuture<Boolean> replayEnd = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     private final Thread thread;
 
     record Envelope(byte[] queries) {}
@@ -58,15 +62,15 @@ public final class QueryReplay implements AutoCloseable {
             } catch (IOException | SonmarException e) {
                 LOGGER.info("The queries in {} are not replayed: {}", file, e.getMessage());
             } finally {
-                replayEnd.complete(true);
+                readiness.complete(true);
             }
             Loops.repeatUntilInterrupted("The saving of recent queries", SAVE_INTERVAL, this::saveQueries);
         });
         thread.start();
     }
 
-    public boolean hasEnded() {
-        return replayEnd.isDone();
+    public boolean isReady() {
+        return readiness.isDone();
     }
 
     @Override
@@ -84,6 +88,7 @@ public final class QueryReplay implements AutoCloseable {
             Futures.sleep(POLL_INTERVAL);
         }
         long startNanos = System.nanoTime();
+        var _ = readiness.completeOnTimeout(true, READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         List<Query> queries =
                 Stream.of(saved).filter(services.recentQueries()::isRecent).toList();
         try (TaskGroup tasks = new TaskGroup(THREAD_COUNT)) {

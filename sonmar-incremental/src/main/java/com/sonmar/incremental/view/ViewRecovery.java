@@ -183,13 +183,13 @@ public final class ViewRecovery {
         }
 
         /** Reads the summaries of a sample of the views, which caches their files and compiles their scans for new views. */
-        public void preloadCells() {
+        public void preloadCells(Supplier<Positions> committedPositions) {
             forEachView(
                     restored.stream()
                             .filter(view -> !view.getVersion().plan().findHistory().isEmpty())
                             .limit(MAX_CELL_PRELOAD_COUNT)
                             .toList(),
-                    views::preloadCells);
+                    view -> views.preloadCells(view, committedPositions.get()));
         }
 
         /** Steps the views over history before the changes since their states are freed, and then computes the missing states. */

@@ -68,10 +68,10 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         return version.cut().getDefinition().isKeyed() && planSummaryRead(version).isPresent();
     }
 
-    /** Reads the cells from which a view of {@code version} would start, so that other views find their files cached. */
+    /** Reads the cells and the edges from which a view of {@code version} would start, so that other views find them cached. */
     CacheResult preloadCells(IncrementalView.Version version) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            planSummaryRead(version).ifPresent(read -> scanCells(read, memory));
+            planSummaryRead(version).ifPresent(read -> computeStates(version, read, memory));
         }
         return CacheResult.of(CacheOutcome.REFRESHED);
     }
@@ -158,18 +158,22 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
         }
-        List<CacheResult> parts = new ArrayList<>(scanCells(read, memory));
-        if (parts.stream().allMatch(CacheResult::hasOutput)) {
-            ChangeWindow cells = new ChangeWindow(
-                    read.times(), Positions.of(archive.loadCoverage(table).positions()));
-            parts.add(stepper.requestDelta(target, List.of(cells), null, LoadPolicy.WAITING, memory));
-        }
-        CacheResult states = CacheResult.addDeltas(parts);
+        CacheResult states = computeStates(target, read, memory);
         return Optional.of(
                 switch (states.getOutcome()) {
                     case CHANGES_UNAVAILABLE, FAILED, EVALUATION_ERROR -> CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
                     default -> installState(view, target, List.of(), states, CacheOutcome.FROM_SUMMARY);
                 });
+    }
+
+    private CacheResult computeStates(IncrementalView.Version target, SummaryRead read, MemoryBudget memory) {
+        List<CacheResult> parts = new ArrayList<>(scanCells(read, memory));
+        if (parts.stream().allMatch(CacheResult::hasOutput)) {
+            ChangeWindow cells = new ChangeWindow(
+                    read.times(), Positions.of(archive.loadCoverage(target.cut().entry()).positions()));
+            parts.add(stepper.requestDelta(target, List.of(cells), null, LoadPolicy.WAITING, memory));
+        }
+        return CacheResult.addDeltas(parts);
     }
 
     private List<CacheResult> scanCells(SummaryRead read, MemoryBudget memory) {

@@ -254,11 +254,11 @@ public final class Views {
         return stepper.preloadRows(view.getVersion());
     }
 
-    CacheResult preloadCells(IncrementalView view) {
+    CacheResult preloadCells(IncrementalView view, Positions positions) {
         IncrementalView.Version last = view.getVersion();
         return snapshots
                 .findNewestContent(last.cut())
-                .map(cut -> starter.preloadCells(new IncrementalView.Version(last.plan(), cut)))
+                .map(cut -> starter.preloadCells(createVersion(last.plan(), cut, positions)))
                 .orElse(CacheResult.of(CacheOutcome.REFRESHED));
     }
 

@@ -18,6 +18,9 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.incremental.summary.SummaryTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +34,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Prints what summaries cost tiering. It runs only when it is named, and only on Linux. CPU times include the object store and garbage collection, but not JIT compilation. */
@@ -87,6 +91,7 @@ class SummaryBenchmark {
 
     /** Commits to an index with the pages of six dense years, whose files do not exist. */
     @Test
+    @Timeout(3600)
     void measureCommits(@TempDir Path directory) {
         try (SummaryFixture fixture = new SummaryFixture(directory, COLUMNS, LIMITS)) {
             long start = Instant.now().getEpochSecond() * 1_000_000;
@@ -119,13 +124,25 @@ class SummaryBenchmark {
                     startNanos = System.nanoTime();
                 }
             }
-            startNanos = System.nanoTime();
-            int fileCount = new Archive(fixture.cluster.store)
-                    .getSummaryStore()
-                    .loadFiles(grains.getFirst().pages())
-                    .size();
-            System.out.printf(
-                    "%d files listed, uncached, in %.0f ms%n", fileCount, (System.nanoTime() - startNanos) / 1e6);
+            TimeRanges holidayHours = LongStream.range(0, 60)
+                    .map(holiday -> (start / HOUR - (holiday * 36 + 11) * 24) * HOUR)
+                    .mapToObj(hour -> TimeRanges.of(hour, hour + HOUR))
+                    .reduce(TimeRanges.NONE, TimeRanges::unite);
+            Archive archive = new Archive(fixture.cluster.store);
+            TableEntry head = fixture.getCachedHead();
+            for (int run = 0; run < 4; run++) {
+                startNanos = System.nanoTime();
+                Summary.Grain minutes =
+                        archive.loadSummaries(head).summaries().getFirst().grains().getFirst();
+                int fileCount = SummaryTimes.selectFiles(
+                                archive.getSummaryStore()
+                                        .loadFiles(SummaryTimes.selectPages(minutes.pages(), holidayHours)),
+                                holidayHours)
+                        .size();
+                System.out.printf(
+                        "holiday plan %d: %d files of minute cells in %.1f ms%n",
+                        run, fileCount, (System.nanoTime() - startNanos) / 1e6);
+            }
         }
     }
 
