@@ -61,8 +61,7 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
     /** Returns nothing unless the fragment aggregates columns and {@link Formulas}, by columns and minutes. A keyed table's states must subtract. */
     public static Optional<SummaryQuery> analyze(Fragment fragment) {
         TableDefinition table = fragment.table();
-        FlatFragment flat =
-                TimeColumn.hasMicroseconds(table) ? FlatFragment.flatten(fragment) : null;
+        FlatFragment flat = TimeColumn.hasMicroseconds(table) ? FlatFragment.flatten(fragment) : null;
         CubePlan plan = flat == null
                         || !flat.aggregates().stream()
                                 .allMatch(call -> !call.distinct()
@@ -194,8 +193,8 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
     List<Expression> mapCubeColumns(CellLayout layout) {
         TableDefinition table = fragment.table();
         CubeDefinition cube = plan.cube();
-        List<Expression> columns = new ArrayList<>(List.of(
-                new Expression.ColumnReference(0, layout.listKeys(false).getFirst().type())));
+        List<Expression> columns = new ArrayList<>(List.of(new Expression.ColumnReference(
+                0, layout.listKeys(false).getFirst().type())));
         cube.dimensions()
                 .forEach(column -> columns.add(new Expression.ColumnReference(
                         layout.findDimensionColumn(getField(column, table, cube)), column.type())));

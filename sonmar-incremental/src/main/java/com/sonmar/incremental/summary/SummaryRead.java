@@ -179,9 +179,7 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
         // The search among the buckets costs more than most of the query's own filters, so it follows those.
         stages.add(
                 (int) stages.stream().takeWhile(Stage.Filter.class::isInstance).count(),
-                new Stage.Filter(
-                        Expressions.and(cellConditions),
-                        listIndexes(scanColumns.size())));
+                new Stage.Filter(Expressions.and(cellConditions), listIndexes(scanColumns.size())));
         Map<Integer, List<ValueRange>> ranges =
                 new HashMap<>(TimeColumn.toBounds(cellTable, buckets).ranges());
         plan.dimensionBounds()

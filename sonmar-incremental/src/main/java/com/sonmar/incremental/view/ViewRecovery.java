@@ -186,7 +186,8 @@ public final class ViewRecovery {
         public void preloadCells(Supplier<Positions> committedPositions) {
             forEachView(
                     restored.stream()
-                            .filter(view -> !view.getVersion().plan().findHistory().isEmpty())
+                            .filter(view ->
+                                    !view.getVersion().plan().findHistory().isEmpty())
                             .limit(MAX_CELL_PRELOAD_COUNT)
                             .toList(),
                     view -> views.preloadCells(view, committedPositions.get()));

@@ -65,7 +65,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
 
     /** Returns whether only a view can read the summary that covers the history of {@code version}. */
     boolean hasKeyedSummary(IncrementalView.Version version) {
-        return version.cut().getDefinition().isKeyed() && planSummaryRead(version).isPresent();
+        return version.cut().getDefinition().isKeyed()
+                && planSummaryRead(version).isPresent();
     }
 
     /** Reads the cells and the edges from which a view of {@code version} would start, so that other views find them cached. */
@@ -153,7 +154,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                         .orElse(null)
                 instanceof SummaryRead read)) {
             // Some stored states, such as a maximum of text, cannot start a retractable one.
-            return history.getLength() > MAX_UNSUMMARIZED_MICROS && !table.definition().isKeyed()
+            return history.getLength() > MAX_UNSUMMARIZED_MICROS
+                            && !table.definition().isKeyed()
                     ? planSummaryRead(target.plan().getFragment(), index, history)
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
@@ -170,7 +172,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         List<CacheResult> parts = new ArrayList<>(scanCells(read, memory));
         if (parts.stream().allMatch(CacheResult::hasOutput)) {
             ChangeWindow cells = new ChangeWindow(
-                    read.times(), Positions.of(archive.loadCoverage(target.cut().entry()).positions()));
+                    read.times(),
+                    Positions.of(archive.loadCoverage(target.cut().entry()).positions()));
             parts.add(stepper.requestDelta(target, List.of(cells), null, LoadPolicy.WAITING, memory));
         }
         return CacheResult.addDeltas(parts);

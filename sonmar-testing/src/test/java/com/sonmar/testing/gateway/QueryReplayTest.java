@@ -30,7 +30,8 @@ class QueryReplayTest {
                 runQueries(cluster);
                 assertThat(file).content(StandardCharsets.ISO_8859_1).contains(PANEL, "max(id)");
                 cluster.restartNode(TestCluster.FIRST_GATEWAY);
-                assertThat(cluster.queryRows("SELECT query FROM sonmar.query_statistics WHERE query LIKE '%FROM vis' || 'its%'"))
+                assertThat(cluster.queryRows(
+                                "SELECT query FROM sonmar.query_statistics WHERE query LIKE '%FROM vis' || 'its%'"))
                         .containsExactly(List.of(PANEL + "$1"));
             });
 

@@ -137,7 +137,8 @@ class MaterializedViewTest {
                 await().atMost(TIMEOUT)
                         .pollInSameThread()
                         .pollDelay(Duration.ZERO)
-                        .until(() -> checker.explainRefresh(addNewLiteral(query)).contains("a summary"));
+                        .until(() ->
+                                checker.explainRefresh(addNewLiteral(query)).contains("a summary"));
                 assertThat(checker.checkRefresh(addNewLiteral(query)).rows()).isNotEmpty();
             }
             checker.checkRefresh(addNewLiteral("SELECT kind, max(amount), count(*) FROM events WHERE %s GROUP BY 1"));

@@ -135,7 +135,8 @@ class SummaryTest {
     @Test
     void eachGroupKeepsTheScaleOfItsOwnValues() throws SQLException {
         String value = "CASE WHEN kind = 'kind1' THEN amount * 1.5 WHEN kind = 'kind0' THEN amount ELSE 1 END";
-        String query = "SELECT kind, sum(" + value + "), max(kind) FROM events WHERE t < '2025-01-01' AND %s GROUP BY 1";
+        String query =
+                "SELECT kind, sum(" + value + "), max(kind) FROM events WHERE t < '2025-01-01' AND %s GROUP BY 1";
         waitForSummary(query.replace("t < '2025-01-01' AND", ""));
         assertThat(checker.explainRefresh(addNewLiteral(query))).contains("a summary");
         assertThat(checker.checkRefresh(addNewLiteral(query)).rows())

@@ -91,8 +91,8 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                         .toList(),
                 MAX_FETCH_COUNT,
                 rowGroup -> reader.readRowGroup(table, file, rowGroup, columns));
-        Iterator<Batch> batches =
-                Iterators.transform(Iterators.concat(rowGroups.iterator()), rows -> FileRows.selectRows(rows, selectedRows));
+        Iterator<Batch> batches = Iterators.transform(
+                Iterators.concat(rowGroups.iterator()), rows -> FileRows.selectRows(rows, selectedRows));
         Iterator<Batch> nonemptyBatches = Iterators.filter(batches, rows -> rows.rowCount() > 0);
         try {
             threads.acquire();

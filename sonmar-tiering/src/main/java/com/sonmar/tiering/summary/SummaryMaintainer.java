@@ -108,8 +108,7 @@ public final class SummaryMaintainer {
             return round;
         }
         try {
-            return round.withSummaries(
-                    addRows(head.definition(), index, listRoundRows(round)));
+            return round.withSummaries(addRows(head.definition(), index, listRoundRows(round)));
         } catch (RuntimeException e) {
             Futures.checkInterrupted();
             LOGGER.warn(
@@ -163,7 +162,8 @@ public final class SummaryMaintainer {
             RoaringBitmap deleted = Objects.requireNonNullElseGet(deletedRows.remove(added.file()), RoaringBitmap::new);
             inputs.add(FileRows.ofLiveRows(added.file(), () -> deleted));
         }
-        deletedRows.forEach((file, deleted) -> inputs.add(FileRows.ofNewDeletes(aggregator.reader(), file, () -> deleted)));
+        deletedRows.forEach(
+                (file, deleted) -> inputs.add(FileRows.ofNewDeletes(aggregator.reader(), file, () -> deleted)));
         return inputs;
     }
 

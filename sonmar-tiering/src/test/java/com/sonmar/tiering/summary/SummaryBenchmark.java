@@ -18,9 +18,9 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
+import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
-import com.sonmar.incremental.summary.SummaryTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -132,8 +132,11 @@ class SummaryBenchmark {
             TableEntry head = fixture.getCachedHead();
             for (int run = 0; run < 4; run++) {
                 startNanos = System.nanoTime();
-                Summary.Grain minutes =
-                        archive.loadSummaries(head).summaries().getFirst().grains().getFirst();
+                Summary.Grain minutes = archive.loadSummaries(head)
+                        .summaries()
+                        .getFirst()
+                        .grains()
+                        .getFirst();
                 int fileCount = SummaryTimes.selectFiles(
                                 archive.getSummaryStore()
                                         .loadFiles(SummaryTimes.selectPages(minutes.pages(), holidayHours)),

@@ -22,15 +22,15 @@ import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.incremental.summary.CellLayout;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.tiering.TieringFixture;
 import com.sonmar.tiering.WriterPool;
-import com.sonmar.incremental.summary.CellLayout;
-import com.sonmar.execution.aggregate.GroupTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,7 +109,8 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     }
 
     List<WrittenFile> writeRows(List<Batch> batches) {
-        DataFileWriter writer = new DataFileWriter(cluster.store, locations, table, table.isKeyed() ? 0 : ArchiveFile.ANY_SHARD, 1 << 28);
+        DataFileWriter writer = new DataFileWriter(
+                cluster.store, locations, table, table.isKeyed() ? 0 : ArchiveFile.ANY_SHARD, 1 << 28);
         for (Batch rows : batches) {
             Vector zeros = LongVector.of(new long[rows.rowCount()]);
             writer.appendRows(Batches.appendColumns(rows, Batch.of(zeros, zeros, zeros)));

@@ -20,7 +20,6 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
-import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.incremental.summary.CellLayout;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
@@ -35,7 +34,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -362,8 +360,7 @@ class SummaryMaintainerTest {
                                 (left, right) -> List.of(left.get(0) + right.get(0), left.get(1) + right.get(1)));
                     }
                 }
-                Map<List<Object>, List<Long>> actual =
-                        readCells(summary, grain);
+                Map<List<Object>, List<Long>> actual = readCells(summary, grain);
                 actual.keySet().removeIf(key -> changedDays.contains((Long) key.getFirst()));
                 assertThat(Maps.difference(actual, expected).toString()).isEqualTo("equal");
             }
