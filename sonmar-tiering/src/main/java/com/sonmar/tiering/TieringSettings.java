@@ -61,7 +61,7 @@ public final class TieringSettings {
     public static final Setting<Double> SUMMARY_MAX_SIZE_FRACTION = Setting.ofFraction(
             "summary.max-size-fraction",
             0.05,
-            "The summaries that queries demand gain no further times once their files exceed this fraction of the table's size, and 64 MiB.");
+            "The summaries that queries demand gain no further times once their files exceed this fraction of the table's size, and 1 GiB.");
 
     public static final List<Setting<?>> ALL = List.of(
             INTERVAL,

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -134,14 +133,16 @@ class SummaryTest {
 
     @Test
     void eachGroupKeepsTheScaleOfItsOwnValues() throws SQLException {
-        String value = "CASE WHEN kind = 'kind1' THEN amount * 1.5 WHEN kind = 'kind0' THEN amount ELSE 1 END";
+        cluster.execute(
+                "INSERT INTO events (t, kind, amount) VALUES ('2024-02-01', 'none', NULL), ('2024-02-01', 'some', 2.5)",
+                "CALL sonmar.tier('events')");
         String query =
-                "SELECT kind, sum(" + value + "), max(kind) FROM events WHERE t < '2025-01-01' AND %s GROUP BY 1";
-        waitForSummary(query.replace("t < '2025-01-01' AND", ""));
+                "SELECT kind, sum(coalesce(amount, 1)), max(kind) FROM events WHERE t < '2024-03-01' AND %s GROUP BY 1";
+        waitForSummary(query.replace("t < '2024-03-01' AND", ""));
         assertThat(checker.explainRefresh(addNewLiteral(query))).contains("a summary");
         assertThat(checker.checkRefresh(addNewLiteral(query)).rows())
-                .extracting(row -> new BigDecimal(row.get(1)).scale())
-                .containsExactlyInAnyOrder(0, 2, 3);
+                .extracting(row -> row.get(1))
+                .containsExactlyInAnyOrder("1", "2.50");
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.util.List;
 /** Decides, for one snapshot, whether a summary that queries demand is worth its cells and its CPU time in each round. */
 record SummaryBudget(CellEstimator estimator, SummaryLimits limits, ArchiveSnapshot snapshot) {
     /** The cells of a small table may be large beside it. */
-    private static final long MIN_SIZE_LIMIT_BYTES = 64 << 20;
+    private static final long MIN_SIZE_LIMIT_BYTES = 1 << 30;
 
     /** A quarter of the CPU time in which a round writes a row. */
     private static final double MAX_ROW_NANOS = 100;

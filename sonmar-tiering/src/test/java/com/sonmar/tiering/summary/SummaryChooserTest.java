@@ -108,11 +108,11 @@ class SummaryChooserTest {
         demandSummary(TimeRanges.of(START, START + HOUR), List.of(STORE), List.of());
         assertThat(describeSummaries()).hasSize(1);
 
-        addEmptyPage(100 << 20);
+        addEmptyPage(1600 << 20);
         demandSummary(DENSE_HOURS, List.of(STORE), List.of());
         assertThat(describeSummaries()).containsExactly("[store] [count(*)] by 60 min for 1 h");
 
-        addEmptyPage(100 << 20);
+        addEmptyPage(1600 << 20);
         assertThat(describeSummaries()).isEmpty();
     }
 
