@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.common.metrics.RefreshStage;
 import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -112,7 +113,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     public PinnedCut resolveQueryCut() {
         Runnable endQuery = batcher.startQuery();
         try {
-            return openFreshCut(batcher::joinRound, endQuery);
+            return RefreshStage.CUT.recordCall(() -> openFreshCut(batcher::joinRound, endQuery));
         } catch (RuntimeException e) {
             endQuery.run();
             throw e;

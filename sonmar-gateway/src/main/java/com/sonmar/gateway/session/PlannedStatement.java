@@ -210,8 +210,7 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult readAtCut(Function<PinnedCut, List<Value>> parameters, long startNanos) {
-        Lease acquired = RefreshStage.CUT.recordCall(
-                () -> acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true)));
+        Lease acquired = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
         Lease lease = outlivesTransaction && !acquired.owner()
                 ? new Lease(
                         session.getServices()
