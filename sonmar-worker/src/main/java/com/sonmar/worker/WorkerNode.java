@@ -1,5 +1,8 @@
 package com.sonmar.worker;
 
+import org.jspecify.annotations.Nullable;
+import com.sonmar.metadata.Subscription;
+import com.sonmar.incremental.LookupPreloader;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
@@ -102,6 +105,8 @@ public final class WorkerNode implements RoleService {
     private final WorkerClient workers;
     private final FragmentCache cache;
     private final WarmUp warmUp;
+private final LookupPreloader lookups;
+private final @Nullable Subscription catalogSubscription;
     private final ShardOwnership ownership;
     private final ScanScheduler scheduler =
             new ScanScheduler(ScanScheduler.limitByHeap(Runtime.getRuntime().availableProcessors()));
@@ -133,7 +138,9 @@ public final class WorkerNode implements RoleService {
         KeyLocator locator = new KeyLocator(archiveReader, memory, settings);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
 
-        resources = new ScanResources(
+        lookups = new LookupPreloader(archive, reader);
+catalogSubscription = context.self().role() == Role.WORKER ? context.metadata().getCatalogStore().addListener(catalog -> lookups.preloadLookups(catalog::findTable)) : null;
+resources = new ScanResources(
                 reader,
                 scheduler,
                 new ScanAdmission(
@@ -253,7 +260,10 @@ public final class WorkerNode implements RoleService {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        if (catalogSubscription != null) {
+catalogSubscription.close();
+}
+threads.shutdownNow();
         scans.close();
         cache.close();
         sharedLog.close();
@@ -324,7 +334,8 @@ public final class WorkerNode implements RoleService {
     }
 
     private ScanResult scanFragment(WorkerProtocol.ScanRequest request, LongConsumer spillListener) {
-        return FragmentScan.runScan(
+        lookups.recordScan(request.table(), request.fragment(), request.splits());
+return FragmentScan.runScan(
                 request,
                 request.purpose() == WorkerProtocol.ScanPurpose.QUERY
                         ? resources
