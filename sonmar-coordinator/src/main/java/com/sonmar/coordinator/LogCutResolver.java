@@ -1,10 +1,10 @@
 package com.sonmar.coordinator;
 
-import com.sonmar.common.metrics.RefreshStage;
 import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.execution.JoinSideCache.TableVersion;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CatalogCommitter;

@@ -50,7 +50,8 @@ public final class LookupPreloader {
             return Ints.saturatedCast(ENTRY_BYTES
                     + bounds.ranges().values().stream()
                             .flatMap(List::stream)
-                            .mapToLong(range -> RANGE_BYTES + 2 * ObjectVector.estimateSize(range.low().object()))
+                            .mapToLong(range -> RANGE_BYTES
+                                    + 2 * ObjectVector.estimateSize(range.low().object()))
                             .sum());
         }
     }
@@ -83,11 +84,12 @@ public final class LookupPreloader {
     /** Runs the lookups whose tables have another snapshot in {@code tablesById} than at their last execution. */
     public void preloadLookups(LongFunction<Optional<TableEntry>> tablesById) {
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_LOOKUP_COUNT)) {
-            targets.asMap().forEach((lookup, target) -> tablesById
-                    .apply(lookup.tableId)
-                    .filter(table -> table.getSnapshotId() != target.table.getSnapshotId()
-                            && table.definition().hasSameLayout(target.table.definition()))
-                    .ifPresent(table -> tasks.submit(() -> preloadLookup(lookup, table, target.shards))));
+            targets.asMap()
+                    .forEach((lookup, target) -> tablesById
+                            .apply(lookup.tableId)
+                            .filter(table -> table.getSnapshotId() != target.table.getSnapshotId()
+                                    && table.definition().hasSameLayout(target.table.definition()))
+                            .ifPresent(table -> tasks.submit(() -> preloadLookup(lookup, table, target.shards))));
             tasks.awaitCompletion();
         } catch (SonmarException e) {
             LOGGER.debug("Cannot preload the key lookups: {}", e.getMessage());

@@ -288,8 +288,8 @@ class FragmentCacheTest {
         TableCut checkpointCut = tables.getCut("orders");
         RetractableTable state = plan.createAggregation().createTable();
         state.applyDelta(tables.scanTable(checkpointCut, plan.createStateFragment()), List.of());
-        worker.handleRequest(new CacheRequest.Checkpoint(
-                checkpointCut, plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+        worker.handleRequest(
+                new CacheRequest.Checkpoint(checkpointCut, plan, BatchCodec.encodeTransient(state.getStates())));
         writeRandomRows(NOW, 20);
 
         tables.checkQuery(panel, NOW, tables.getPositions(), (cut, fragment) -> {
@@ -309,12 +309,12 @@ class FragmentCacheTest {
         byte[] emptyStates = BatchCodec.encodeTransient(state.getStates());
         state.applyDelta(tables.scanTable(tables.getCut("orders"), plan.createStateFragment()), List.of());
         worker.handleRequest(new CacheRequest.Checkpoint(
-                tables.getCut("orders"), plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+                tables.getCut("orders"), plan, BatchCodec.encodeTransient(state.getStates())));
         writeRandomRows(NOW, 20);
 
         worker.getCache()
-                .runWithStandbySteps(() -> worker.handleRequest(
-                        new CacheRequest.Checkpoint(tables.getCut("orders"), plan.getFragment(), emptyStates)));
+                .runWithStandbySteps(() ->
+                        worker.handleRequest(new CacheRequest.Checkpoint(tables.getCut("orders"), plan, emptyStates)));
 
         checkRefresh(panel, NOW, tables.getPositions());
         assertThat(outcomes).containsExactly(CacheOutcome.REFRESHED);
@@ -330,8 +330,8 @@ class FragmentCacheTest {
         assertThat(readCopy.apply(checkpointCut).getOutcome()).isEqualTo(CacheOutcome.COLD);
         RetractableTable state = plan.createAggregation().createTable();
         state.applyDelta(tables.scanTable(checkpointCut, plan.createStateFragment()), List.of());
-        worker.handleRequest(new CacheRequest.Checkpoint(
-                checkpointCut, plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+        worker.handleRequest(
+                new CacheRequest.Checkpoint(checkpointCut, plan, BatchCodec.encodeTransient(state.getStates())));
 
         for (int round = 0; round < 3; round++) {
             writeRandomRows(NOW, 20);

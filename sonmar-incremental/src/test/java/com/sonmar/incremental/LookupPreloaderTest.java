@@ -62,6 +62,9 @@ class LookupPreloaderTest {
     private static List<Split> planSplits(TableFixture tables, Fragment fragment) {
         TableCut cut = tables.getCut("orders");
         return SplitPlanner.planSplits(
-                tables.getContext().snapshots().archive(), cut.entry(), cut.positions().toList(), fragment.bounds());
+                tables.getContext().snapshots().archive(),
+                cut.entry(),
+                cut.positions().toList(),
+                fragment.bounds());
     }
 }

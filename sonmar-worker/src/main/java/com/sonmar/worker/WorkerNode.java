@@ -1,8 +1,5 @@
 package com.sonmar.worker;
 
-import org.jspecify.annotations.Nullable;
-import com.sonmar.metadata.Subscription;
-import com.sonmar.incremental.LookupPreloader;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
@@ -32,6 +29,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.FragmentCache;
 import com.sonmar.incremental.IncrementalSettings;
+import com.sonmar.incremental.LookupPreloader;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
@@ -49,6 +47,7 @@ import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
+import com.sonmar.metadata.Subscription;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.RpcMethod;
@@ -75,6 +74,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The worker role. It holds only what it can recompute from the log and the archive. */
 public final class WorkerNode implements RoleService {
@@ -105,8 +105,8 @@ public final class WorkerNode implements RoleService {
     private final WorkerClient workers;
     private final FragmentCache cache;
     private final WarmUp warmUp;
-private final LookupPreloader lookups;
-private final @Nullable Subscription catalogSubscription;
+    private final LookupPreloader lookups;
+    private final @Nullable Subscription catalogSubscription;
     private final ShardOwnership ownership;
     private final ScanScheduler scheduler =
             new ScanScheduler(ScanScheduler.limitByHeap(Runtime.getRuntime().availableProcessors()));
@@ -139,8 +139,12 @@ private final @Nullable Subscription catalogSubscription;
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
 
         lookups = new LookupPreloader(archive, reader);
-catalogSubscription = context.self().role() == Role.WORKER ? context.metadata().getCatalogStore().addListener(catalog -> lookups.preloadLookups(catalog::findTable)) : null;
-resources = new ScanResources(
+        catalogSubscription = context.self().role() == Role.WORKER
+                ? context.metadata()
+                        .getCatalogStore()
+                        .addListener(catalog -> lookups.preloadLookups(catalog::findTable))
+                : null;
+        resources = new ScanResources(
                 reader,
                 scheduler,
                 new ScanAdmission(
@@ -261,9 +265,9 @@ resources = new ScanResources(
     @Override
     public void close() {
         if (catalogSubscription != null) {
-catalogSubscription.close();
-}
-threads.shutdownNow();
+            catalogSubscription.close();
+        }
+        threads.shutdownNow();
         scans.close();
         cache.close();
         sharedLog.close();
@@ -335,7 +339,7 @@ threads.shutdownNow();
 
     private ScanResult scanFragment(WorkerProtocol.ScanRequest request, LongConsumer spillListener) {
         lookups.recordScan(request.table(), request.fragment(), request.splits());
-return FragmentScan.runScan(
+        return FragmentScan.runScan(
                 request,
                 request.purpose() == WorkerProtocol.ScanPurpose.QUERY
                         ? resources

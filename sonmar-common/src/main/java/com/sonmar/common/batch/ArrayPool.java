@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  */
 public final class ArrayPool {
     /** It has no state, provided that nobody asks for its scratch arrays. */
-    static final ArrayPool UNPOOLED = createAllocating();
+    static final ArrayPool UNPOOLED = new ArrayPool(0);
 
     private static final int MAX_RECYCLED_ARRAY_COUNT = 24;
 
@@ -32,6 +32,14 @@ public final class ArrayPool {
         booleanArrays = new Recycler<>(boolean[]::new, maxArrayCount);
     }
 
+    /** Shares the recyclers of {@code allocating}, which have no state. */
+    private ArrayPool(ArrayPool allocating) {
+        longArrays = allocating.longArrays;
+        intArrays = allocating.intArrays;
+        doubleArrays = allocating.doubleArrays;
+        booleanArrays = allocating.booleanArrays;
+    }
+
     /** Returns a pool for a consumer that keeps no vector beyond the next {@link #releaseArrays}. */
     public static ArrayPool createRecycling() {
         return new ArrayPool(MAX_RECYCLED_ARRAY_COUNT);
@@ -39,7 +47,7 @@ public final class ArrayPool {
 
     /** Returns a pool that allocates each array that is taken, and reuses only its scratch arrays. */
     public static ArrayPool createAllocating() {
-        return new ArrayPool(0);
+        return new ArrayPool(UNPOOLED);
     }
 
     /** Returns at least {@code length} elements with arbitrary contents. */
@@ -65,10 +73,13 @@ public final class ArrayPool {
     }
 
     public void releaseArrays() {
-        longArrays.takenCount = 0;
-        intArrays.takenCount = 0;
-        doubleArrays.takenCount = 0;
-        booleanArrays.takenCount = 0;
+        // Writes to the shared recyclers would contend for their cache lines.
+        if (longArrays != UNPOOLED.longArrays) {
+            longArrays.takenCount = 0;
+            intArrays.takenCount = 0;
+            doubleArrays.takenCount = 0;
+            booleanArrays.takenCount = 0;
+        }
     }
 
     /** Frees the scratch arrays if an oversized batch has grown them. */

@@ -1,5 +1,6 @@
 package com.sonmar.execution.join;
 
+import com.google.common.math.IntMath;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
@@ -20,6 +21,7 @@ import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * holds little memory and can be canceled. Thread-safe.
  */
 public final class BroadcastJoin {
+    private static final int MIN_PAIR_CAPACITY = 64;
+
     private final JoinType joinType;
     private final JoinIndex index;
     private final List<Comparison> keys;
@@ -87,9 +91,9 @@ public final class BroadcastJoin {
     private final class Probe implements Consumer<Batch> {
         private final Consumer<Batch> output;
         private final boolean outputsPairs = joinType != JoinType.SEMI && joinType != JoinType.ANTI;
-        private final int[] probeRows = new int[Batch.TARGET_ROW_COUNT];
-        private final int[] buildRows = new int[Batch.TARGET_ROW_COUNT];
-        private final ArrayPool pool = ArrayPool.createRecycling();
+        private final ArrayPool pool = ArrayPool.createAllocating();
+        private int[] probeRows = new int[MIN_PAIR_CAPACITY];
+        private int[] buildRows = new int[MIN_PAIR_CAPACITY];
 
         Probe(Consumer<Batch> output) {
             this.output = output;
@@ -125,6 +129,7 @@ public final class BroadcastJoin {
         }
 
         private void findPairs(Batch probe, Batch keyValues, boolean[] isMatched) {
+            growPairs(probe.rowCount());
             int[] keyIds = pool.getScratchInts(probe.rowCount());
             index.getKeys().findIds(keyValues, keyIds);
             if (rangeValue != null) {
@@ -187,11 +192,23 @@ public final class BroadcastJoin {
         private int appendPair(Batch probe, int row, int entry, int pairCount, boolean[] isMatched) {
             probeRows[pairCount] = row;
             buildRows[pairCount] = index.getBuildRow(entry);
+            if (pairCount + 1 == probeRows.length) {
+                growPairs(Batch.TARGET_ROW_COUNT);
+            }
             if (pairCount + 1 < probeRows.length) {
                 return pairCount + 1;
             }
             emitPairs(probe, probeRows.length, isMatched);
             return 0;
+        }
+
+        /** Makes room for {@code pairCount} pairs, or for a full batch. A refresh often joins only a few rows. */
+        private void growPairs(int pairCount) {
+            int capacity = IntMath.ceilingPowerOfTwo(Math.clamp(pairCount, 1, Batch.TARGET_ROW_COUNT));
+            if (capacity > probeRows.length) {
+                probeRows = Arrays.copyOf(probeRows, capacity);
+                buildRows = Arrays.copyOf(buildRows, capacity);
+            }
         }
 
         /** For a probe row that has at most one candidate, as in a dimension table, or whose build row is not read. */

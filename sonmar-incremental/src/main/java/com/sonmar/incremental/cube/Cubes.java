@@ -55,7 +55,7 @@ public final class Cubes {
 
     public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory) {
         ViewPlan view = ViewPlan.create(request.fragment()).orElseThrow();
-        CubePlan plan = CubePlanner.planCube(view.body(), request.liftedColumns());
+        CubePlan plan = CubePlanner.planCube(view.createBody(), request.liftedColumns());
         boolean wasInUse = diskHistory.isInUse(request.cut());
         if (diskHistory.recordShape(request, view, plan)) {
             dropCubes(request.cut());

@@ -81,6 +81,10 @@ public record FlatFragment(
         return flat.listExpressions().stream().anyMatch(FunctionResolver::dependsOnStatement) ? null : flat;
     }
 
+    FlatFragment withFragment(Fragment newFragment) {
+        return new FlatFragment(newFragment, conjuncts, joins, groupKeys, aggregates);
+    }
+
     /** Applies {@code rewriter} to each expression, in an order that depends only on the fragment's structure. */
     FlatFragment rewriteExpressions(UnaryOperator<Expression> rewriter) {
         return new FlatFragment(

@@ -108,28 +108,33 @@ public final class PreparedPanel {
 
     /** Returns the plan of a fragment that {@link PanelTemplate#splitFragment} divides into this template and {@code times}. */
     public ViewPlan bindWindow(TimeRanges times, long nowMicros) {
+        List<TimeConditions.Condition> window = template.hasWindow()
+                ? ImmutableList.copyOf(Iterables.concat(createBounds(times), conditions.window()))
+                : conditions.window();
+        return new ViewPlan(
+                this,
+                times,
+                nowMicros,
+                new TimeConditions(times.intersect(conditions.times()), window, conditions.nested()),
+                null);
+    }
+
+    /** The inverse of {@link PanelTemplate#splitFragment}. */
+    Fragment createFragment(TimeRanges times, long nowMicros) {
         Fragment fragment = template.fragment();
-        List<Stage> stages = fragment.stages();
-        List<TimeConditions.Condition> window = conditions.window();
-        if (template.hasWindow()) {
-            List<TimeConditions.Condition> bounds = createBounds(times);
-            window = ImmutableList.copyOf(Iterables.concat(bounds, window));
-            stages = prependConjuncts(bounds);
-        }
         Map<Integer, List<ValueRange>> ranges = new TreeMap<>(fragment.bounds().ranges());
         ranges.putAll(TimeColumn.toBounds(fragment.table(), times).ranges());
-        Fragment bound = new Fragment(
+        return new Fragment(
                 fragment.table(),
                 fragment.columns(),
                 new ScanBounds(ranges),
                 new EvaluationContext(nowMicros, fragment.context().timeZone(), ""),
-                stages,
+                template.hasWindow() ? prependConjuncts(createBounds(times)) : fragment.stages(),
                 fragment.output());
-        return new ViewPlan(
-                this,
-                new FlatFragment(bound, body.conjuncts(), body.joins(), body.groupKeys(), body.aggregates()),
-                new TimeConditions(times.intersect(conditions.times()), window, conditions.nested()),
-                null);
+    }
+
+    FlatFragment getBody() {
+        return body;
     }
 
     /** Returns a hash of the shape that is the same in every process. */

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.plan;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.GroupChanges;
 import com.sonmar.execution.aggregate.RetractableAggregation;
@@ -20,14 +21,16 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregating fragment, divided into its time conditions and the rest.
+ * An aggregating fragment, divided into its time conditions and the rest. A view retains one until its next refresh, so the collector
+ * copies each, and the fragment is built only on demand.
  *
- * @param body the fragment without the conjuncts of its window
+ * @param windowTimes those that {@link PanelTemplate#splitFragment} has taken out of the fragment
  * @param cursors unless null, the output is the view's {@link GroupChanges} since one of them
  */
 public record ViewPlan(
         PreparedPanel panel,
-        FlatFragment body,
+        TimeRanges windowTimes,
+        long nowMicros,
         TimeConditions conditions,
         @Nullable List<ChangeCursor> cursors) {
     /** Returns nothing unless the fragment aggregates table columns with expressions that depend only on their input. */
@@ -38,7 +41,7 @@ public record ViewPlan(
     }
 
     public ViewPlan withCursors(@Nullable List<ChangeCursor> newCursors) {
-        return new ViewPlan(panel, body, conditions, newCursors);
+        return new ViewPlan(panel, windowTimes, nowMicros, conditions, newCursors);
     }
 
     /** Returns nothing if a state of {@code table} is unknown. {@code reserver} receives the output's estimated size, and may throw. */
@@ -49,7 +52,16 @@ public record ViewPlan(
     }
 
     public Fragment getFragment() {
-        return body.fragment();
+        return panel.createFragment(windowTimes, nowMicros);
+    }
+
+    /** Returns the fragment without the conjuncts of its window. */
+    public FlatFragment createBody() {
+        return panel.getBody().withFragment(getFragment());
+    }
+
+    public TableDefinition getTable() {
+        return panel.getTemplate().fragment().table();
     }
 
     /** Estimates the heap that this plan retains: the build sides of its joins, and its expressions with their constants. */
@@ -58,19 +70,20 @@ public record ViewPlan(
     }
 
     public long getNowMicros() {
-        return getFragment().context().nowMicros();
+        return nowMicros;
     }
 
     public FragmentOutput.@Nullable GroupLimit getLimit() {
-        return ((FragmentOutput.PartialAggregate) getFragment().output()).limit();
+        return ((FragmentOutput.PartialAggregate) panel.getTemplate().fragment().output()).limit();
     }
 
     /** Returns the fragment's times that are not recent. */
     public TimeRanges findHistory() {
-        return conditions.times().intersect(TimeColumn.getHistory(getFragment().table(), getNowMicros()));
+        return conditions.times().intersect(TimeColumn.getHistory(getTable(), nowMicros));
     }
 
     public boolean groupsByTime() {
+        FlatFragment body = panel.getBody();
         return body.groupKeys().stream().anyMatch(key -> Expressions.anyMatch(key, body::isTime));
     }
 

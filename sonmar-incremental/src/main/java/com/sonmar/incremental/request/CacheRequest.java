@@ -1,10 +1,12 @@
 package com.sonmar.incremental.request;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.codec.Interned;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.PanelTemplate;
+import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +76,12 @@ public sealed interface CacheRequest {
     }
 
     /** From a view's owner to its owner in another serving group: the encoded states, which that keeps for a failover. */
-    record Checkpoint(TableCut cut, Fragment fragment, byte[] states) implements CacheRequest {}
+    record Checkpoint(TableCut cut, @Interned PanelTemplate template, TimeRanges times, long nowMicros, byte[] states)
+            implements CacheRequest {
+        public Checkpoint(TableCut cut, ViewPlan plan, byte[] states) {
+            this(cut, plan.panel().getTemplate(), plan.windowTimes(), plan.nowMicros(), states);
+        }
+    }
 
     /**
      * To the owner of {@code shards}: the outputs that turn an earlier state into that of {@code input} at {@code cut}.

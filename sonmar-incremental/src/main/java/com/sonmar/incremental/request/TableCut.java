@@ -3,6 +3,7 @@ package com.sonmar.incremental.request;
 import com.google.common.math.LongMath;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ContentVersion;
+import com.sonmar.common.codec.Interned;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.log.entry.BucketRouter;
@@ -11,7 +12,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** One table at a cut. It carries what the cache needs of the snapshot, so that a hit never waits for the object store. */
-public record TableCut(TableEntry entry, long catalogVersion, ContentVersion content, Positions positions) {
+public record TableCut(
+        @Interned TableEntry entry,
+        long catalogVersion,
+        @Interned ContentVersion content,
+        Positions positions) {
     public static TableCut create(Archive archive, TableEntry entry, long catalogVersion, Positions positions) {
         return new TableCut(entry, catalogVersion, archive.loadSnapshot(entry).getContentVersion(), positions);
     }

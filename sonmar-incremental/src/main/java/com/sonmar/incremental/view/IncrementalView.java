@@ -70,6 +70,8 @@ final class IncrementalView {
 
     record StateCopy(Version version, Batch states) {}
 
+    record EncodedState(Version version, byte[] states) {}
+
     enum Usage {
         EXECUTED_ONCE,
         REFRESHED,
@@ -229,14 +231,14 @@ final class IncrementalView {
     }
 
     /** The encoded states are reserved in {@code memory}. */
-    Optional<CacheRequest.Checkpoint> createCheckpoint(MemoryBudget memory) {
+    Optional<EncodedState> encodeState(MemoryBudget memory) {
         try (MemoryBudget copies = memory.createCopyBudget()) {
             return copyState(copies).map(copy -> {
                 MemoryBudget.Reservation reservation = memory.createReservation();
                 reservation.resize(copy.states.getSizeInBytes());
                 byte[] states = BatchCodec.encodeTransient(copy.states);
                 reservation.resize(states.length);
-                return new CacheRequest.Checkpoint(copy.version.cut, copy.version.plan.getFragment(), states);
+                return new EncodedState(copy.version, states);
             });
         }
     }

@@ -48,7 +48,7 @@ final class RefreshForecast {
             long[] bounds = plan.conditions().times().boundaries().clone();
             if (!plan.panel().getTemplate().hasWindow()
                     || !plan.panel().hasOnlyWindowConditions()
-                    || !TimeColumn.hasMicroseconds(plan.getFragment().table())
+                    || !TimeColumn.hasMicroseconds(plan.getTable())
                     || bounds.length != 2
                     || previousTimes.getRangeCount() != 1) {
                 return plan;

@@ -81,8 +81,8 @@ final class TableDemand {
 
     /** Returns whether other queries probably need the same rows: they are all recent, or several have just asked for them. */
     boolean recordRequest(ViewPlan plan) {
-        TableDefinition table = plan.getFragment().table();
-        getFilters(table).recordFilters(plan.getFragment());
+        TableDefinition table = plan.getTable();
+        getFilters(table).recordFilters(plan.panel().getTemplate().fragment());
         getTableBurst(plan).addRequest();
         return bursts.get(classifyTimes(plan), _ -> new Burst()).addRequest()
                 || plan.findHistory().isEmpty();
@@ -122,15 +122,15 @@ final class TableDemand {
                 : CubePlanner.planCube(
                         ViewPlan.create(plan.createStateFragment())
                                 .orElseThrow()
-                                .body(),
-                        listVaryingColumns(plan.getFragment().table()));
+                                .createBody(),
+                        listVaryingColumns(plan.getTable()));
         TimeRanges minutes = plan.findHistory().alignOutward(TimeUnit.MINUTES.toMicros(1));
         return (cubePlan != null || !needsCube)
                 && readAheads
                                 .asMap()
                                 .putIfAbsent(
                                         new ReadAhead(
-                                                plan.getFragment().table().id(),
+                                                plan.getTable().id(),
                                                 cubePlan == null ? null : cubePlan.cube(),
                                                 minutes),
                                         true)
@@ -156,7 +156,7 @@ final class TableDemand {
     }
 
     private Burst getTableBurst(ViewPlan plan) {
-        return bursts.get(List.of(plan.getFragment().table().id(), 0L), _ -> new Burst());
+        return bursts.get(List.of(plan.getTable().id(), 0L), _ -> new Burst());
     }
 
     private FilterStatistics getFilters(TableDefinition table) {
@@ -165,7 +165,7 @@ final class TableDemand {
 
     /** All windows that reach the present are one class. Others share one if their ends agree to a few percent of their extent. */
     private static List<Long> classifyTimes(ViewPlan plan) {
-        TableDefinition table = plan.getFragment().table();
+        TableDefinition table = plan.getTable();
         TimeRanges times = plan.conditions().times();
         if (times.isEmpty()
                 || !times.subtract(TimeColumn.getHistory(table, plan.getNowMicros()))

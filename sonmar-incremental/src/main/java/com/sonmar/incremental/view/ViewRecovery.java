@@ -7,7 +7,6 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
-import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -109,8 +108,9 @@ public final class ViewRecovery {
         long stepMillis = store.getNowMillis() - age.toMillis();
         if (age.compareTo(MAX_SAVED_STATE_AGE) < 0 && view.getSizeInBytes() - view.getPlanBytes() <= maxStateBytes) {
             try (MemoryBudget memory = pool.createBudget()) {
-                if (view.createCheckpoint(memory).orElse(null) instanceof CacheRequest.Checkpoint checkpoint) {
-                    return new StoredView(checkpoint.cut(), checkpoint.fragment(), stepMillis, checkpoint.states());
+                if (view.encodeState(memory).orElse(null)
+                        instanceof IncrementalView.EncodedState(IncrementalView.Version encoded, byte[] states)) {
+                    return new StoredView(encoded.cut(), encoded.plan().getFragment(), stepMillis, states);
                 }
             }
         }

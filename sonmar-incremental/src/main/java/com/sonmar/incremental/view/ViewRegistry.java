@@ -130,7 +130,7 @@ final class ViewRegistry {
         for (IncrementalView view : views) {
             ViewPlan previous = view.getVersion().plan();
             long maxShift = TimeColumn.fromMicros(
-                    plan.getFragment().table(),
+                    plan.getTable(),
                     Math.abs(plan.getNowMicros() - previous.getNowMicros())
                             + TimeUnit.MICROSECONDS.convert(MAX_BOUND_SKEW));
             if (measureBoundDistance(previous, plan) <= maxShift) {
@@ -151,8 +151,7 @@ final class ViewRegistry {
     private static long measureBoundDistance(ViewPlan first, ViewPlan second) {
         long[] firstBounds = first.conditions().times().boundaries();
         long[] secondBounds = second.conditions().times().boundaries();
-        long now = TimeColumn.fromMicros(
-                first.getFragment().table(), Math.max(first.getNowMicros(), second.getNowMicros()));
+        long now = TimeColumn.fromMicros(first.getTable(), Math.max(first.getNowMicros(), second.getNowMicros()));
         long distance = 0;
         for (int index = 0; firstBounds.length == 2 && secondBounds.length == 2 && index < 2; index++) {
             long earlier = Math.min(now, Math.min(firstBounds[index], secondBounds[index]));

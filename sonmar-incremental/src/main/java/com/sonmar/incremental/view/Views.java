@@ -75,6 +75,13 @@ public final class Views {
     private final Cache<ByteString, PreparedPanel> panelsById =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
+    /** The panels of checkpoints, by the identity of their templates. */
+    private final Cache<PanelTemplate, PreparedPanel> panelsByTemplate = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakKeys()
+            .weakValues()
+            .build();
+
     /** {@code pool} is for everything but the states: deltas, copies and checkpoints. */
     public Views(
             CachePeers peers,
@@ -208,8 +215,11 @@ public final class Views {
 
     /** Keeps another serving group's state, and loads the rows that its next steps would read. */
     public CacheResult storeCheckpoint(CacheRequest.Checkpoint checkpoint) {
+        PreparedPanel panel = panelsByTemplate.get(
+                checkpoint.template(),
+                template -> PreparedPanel.create(template).orElseThrow());
         IncrementalView.Version version = new IncrementalView.Version(
-                ViewPlan.create(checkpoint.fragment()).orElseThrow(), checkpoint.cut());
+                panel.bindWindow(checkpoint.times(), checkpoint.nowMicros()), checkpoint.cut());
         if (standbySteps.isEnabled()) {
             registry.findView(version.plan().createKey(), version.plan())
                     .filter(view -> view.getUsage() == IncrementalView.Usage.STANDBY)
@@ -449,8 +459,10 @@ public final class Views {
 
     private void sendCheckpoint(IncrementalView view, List<Member> standbys) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            view.createCheckpoint(memory)
-                    .filter(checkpoint -> checkpoint.states().length <= MAX_CHECKPOINT_BYTES)
+            view.encodeState(memory)
+                    .filter(state -> state.states().length <= MAX_CHECKPOINT_BYTES)
+                    .map(state -> new CacheRequest.Checkpoint(
+                            state.version().cut(), state.version().plan(), state.states()))
                     .ifPresent(checkpoint -> standbys.forEach(standby -> peers.sendCheckpoint(standby, checkpoint)));
         } catch (PoolExhaustedException _) {
             // The standbys keep their older states until the next turn.

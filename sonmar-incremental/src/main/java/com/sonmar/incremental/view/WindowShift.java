@@ -16,8 +16,7 @@ import java.util.stream.IntStream;
 record WindowShift(TimeRanges stable, TimeRanges added, TimeRanges removed, TimeRanges past) {
     static WindowShift between(ViewPlan earlier, ViewPlan later) {
         TimeRanges stable = earlier.conditions().findStableTimes(later.conditions());
-        long now = TimeColumn.fromMicros(
-                later.getFragment().table(), Math.max(earlier.getNowMicros(), later.getNowMicros()));
+        long now = TimeColumn.fromMicros(later.getTable(), Math.max(earlier.getNowMicros(), later.getNowMicros()));
         return new WindowShift(
                 stable,
                 later.conditions().times().subtract(stable),
