@@ -10,9 +10,11 @@ final class RendezvousHash {
     private RendezvousHash() {}
 
     static long computeWeight(int key, Member candidate) {
-        return VectorHashes.hashLong(
-                        (long) key << Integer.SIZE ^ candidate.name().hashCode())
-                & Long.MAX_VALUE;
+        return computeWeight(key, candidate.name().hashCode());
+    }
+
+    static long computeWeight(int key, int candidateId) {
+        return VectorHashes.hashLong((long) key << Integer.SIZE ^ candidateId) & Long.MAX_VALUE;
     }
 
     /** Returns the available candidate with the highest weight or, if none is available, any candidate with that. */

@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
@@ -33,10 +34,10 @@ public final class ServingGroup {
     private final boolean isWarm;
 
     /** {@code reports} are those of the group's workers, also of those that are no longer among {@code plannedMembers}. */
-    ServingGroup(List<Member> plannedMembers, Map<Member, WorkerStatuses.Report> reports) {
+    ServingGroup(List<Member> plannedMembers, Map<Member, WorkerStatuses.Report> reports, int groupCount) {
         this.plannedMembers = plannedMembers;
         this.reports = reports;
-        plannedOwners = assignShards(plannedMembers);
+        plannedOwners = assignShards(plannedMembers, groupCount);
         List<Member> holders = reports.keySet().stream()
                 .sorted(Comparator.comparing(Member::name))
                 .toList();
@@ -90,6 +91,17 @@ public final class ServingGroup {
                 && report.status().shardSlots().contains(getSlot(shard));
     }
 
+    /** Returns whether {@code worker} holds the same shards as the owner of {@code shard} in {@code other}, and no more. */
+    boolean isReplica(Member worker, ServingGroup other, int shard) {
+        Member original = other.getShardOwner(shard);
+        for (int slot = 0; slot < MAX_SIZE; slot++) {
+            if (other.shardOwners.get(slot).equals(original) != holdsShard(worker, slot)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns whether the owner of each shard holds it. */
     boolean isWarm() {
         return isWarm;
@@ -126,12 +138,13 @@ public final class ServingGroup {
     }
 
     /** Divides the shards evenly, by rendezvous hashing as far as that allows, so that few tails move when a worker joins or leaves. */
-    private static List<Member> assignShards(List<Member> group) {
+    private static List<Member> assignShards(List<Member> group, int groupCount) {
+        Map<Member, Integer> workerIds = Maps.toMap(group, worker -> computeWorkerId(worker, group, groupCount));
         record Choice(int shard, Member worker) {}
         List<Choice> choices = IntStream.range(0, MAX_SIZE)
                 .boxed()
                 .flatMap(shard -> group.stream().map(worker -> new Choice(shard, worker)))
-                .sorted(Comparator.comparingLong(choice -> -RendezvousHash.computeWeight(choice.shard, choice.worker)))
+                .sorted(Comparator.comparingLong(choice -> -RendezvousHash.computeWeight(choice.shard, requireNonNull(workerIds.get(choice.worker)))))
                 .toList();
         Map<Integer, Member> owners = new TreeMap<>();
         // A table with few buckets, or a cluster with few shards, uses only the first ones.
@@ -145,5 +158,17 @@ public final class ServingGroup {
             }
         }
         return List.copyOf(owners.values());
+    }
+
+    /** Workers with consecutive numbers in different groups share an ID, so that groups of one size divide the shards alike. */
+    private static int computeWorkerId(Member worker, List<Member> group, int groupCount) {
+        boolean hasOwnNumber = worker.servingGroup() != 0
+                && group.stream()
+                                .filter(other -> other.servingGroup() == worker.servingGroup())
+                                .count()
+                        == 1;
+        return hasOwnNumber
+                ? (worker.servingGroup() - 1) / groupCount
+                : worker.name().hashCode();
     }
 }

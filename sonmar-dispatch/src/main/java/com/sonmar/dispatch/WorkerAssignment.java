@@ -38,6 +38,7 @@ public final class WorkerAssignment {
     private final List<Member> plannedWorkers;
     private final List<Member> servingWorkers;
     private final List<Member> scanOwners = new ArrayList<>();
+    private final Map<Member, List<Member>> replicasByOwner = new HashMap<>();
 
     /**
      * @param workers in order of name; at least one
@@ -58,7 +59,7 @@ public final class WorkerAssignment {
                         new ServingGroup(
                                 members,
                                 ImmutableMap.copyOf(Maps.filterKeys(
-                                        reports, worker -> getGroupNumber(worker, groupCount) == number)))));
+                                        reports, worker -> getGroupNumber(worker, groupCount) == number)), groupCount)));
         plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())
@@ -67,6 +68,11 @@ public final class WorkerAssignment {
             scanOwners.add(Collections.min(
                     listShardOwners(scanOwners.size()),
                     Comparator.comparingInt(owner -> Collections.frequency(scanOwners, owner))));
+        }
+        for (ServingGroup group : getGroups()) {
+            for (int slot = 0; group.isWarm() && slot < ServingGroup.MAX_SIZE; slot++) {
+                replicasByOwner.put(group.getShardOwner(slot), findReplicas(group, slot));
+            }
         }
     }
 
@@ -234,6 +240,18 @@ public final class WorkerAssignment {
 
     Member findCubeOwner(long tableId, Predicate<Member> isAvailable) {
         return RendezvousHash.findOwner((int) tableId, servingWorkers, isAvailable);
+    }
+
+    /** Returns the workers of other groups that hold exactly the shards of {@code owner}; none while its own group is loading. */
+    List<Member> getReplicas(Member owner) {
+        return replicasByOwner.getOrDefault(owner, List.of());
+    }
+
+    private List<Member> findReplicas(ServingGroup group, int shard) {
+        return getGroups().stream()
+                .filter(other -> other != group && other.isReplica(other.getShardOwner(shard), group, shard))
+                .map(other -> other.getShardOwner(shard))
+                .toList();
     }
 
     private List<Member> listShardOwners(int shard) {

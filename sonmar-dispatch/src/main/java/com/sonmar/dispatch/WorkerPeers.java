@@ -11,7 +11,9 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.SplitScan;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ public final class WorkerPeers implements CachePeers {
 
     private final WorkerClient workers;
     private final WorkerDirectory directory;
+    private final PeerLoads loads = new PeerLoads(System::nanoTime);
     private final Member self;
     private final MemoryPool memory;
     private final BiFunction<CacheRequest, MemoryBudget, CacheResult> localCache;
@@ -69,8 +72,45 @@ public final class WorkerPeers implements CachePeers {
                         .collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAlive))),
                 (worker, shards, _, attempt) ->
                         request.policy().waitsForRows() || group.isComplete(directory::isAvailable)
-                                ? callWorker(worker, request.withShards(shards), attempt, resultMemory)
+                                ? callShardOwner(worker, request.withShards(shards), attempt, resultMemory)
                                 : CacheResult.of(CacheOutcome.COLD)));
+    }
+
+    /**
+     * A refresh waits for its slowest shard owner, so the owner's replica in another group answers if that is less loaded. A request
+     * whose purpose is to load rows stays in this group.
+     */
+    private CacheResult callShardOwner(
+            Member owner, CacheRequest.Delta request, Attempt attempt, MemoryBudget resultMemory) {
+        if (request.policy().waitsForRows() || request.medium() != Medium.MEMORY) {
+            return callWorker(owner, request, attempt, resultMemory);
+        }
+        Member chosen = isPreload(request) ? owner : loads.chooseWorker(owner, listReplicas(owner));
+        if (!chosen.equals(owner)) {
+            try {
+                CacheResult result =
+                        loads.recordCall(chosen, () -> callWorker(chosen, request, attempt, resultMemory));
+                if (result.hasOutput()) {
+                    return result;
+                }
+            } catch (SonmarException e) {
+                workers.prepareRetry(chosen, attempt, e);
+            }
+        }
+        return loads.recordCall(owner, () -> callWorker(owner, request, attempt, resultMemory));
+    }
+
+    private static boolean isPreload(CacheRequest.Delta request) {
+        return request.addedTimes().isEmpty()
+                && request.removal() == null
+                && request.windows().stream()
+                        .allMatch(window -> window.positions().equals(request.cut().positions()));
+    }
+
+    private List<Member> listReplicas(Member owner) {
+        return directory.getAssignment().getReplicas(owner).stream()
+                .filter(directory::isAvailable)
+                .toList();
     }
 
     /** One worker has all cubes of a table, so that they share their scans. */

@@ -163,6 +163,35 @@ class WorkerAssignmentTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6, 12, 16})
+    void consecutivelyNumberedWorkersAreReplicasOfEachOther(int workerCount) {
+        List<Member> workers = createNumberedWorkers(workerCount);
+        WorkerAssignment warm = createWarmAssignment(workers, DEFAULTS);
+        for (int index = 0; index < workerCount; index++) {
+            assertThat(warm.getReplicas(workers.get(index))).containsExactly(workers.get(index ^ 1));
+        }
+    }
+
+    @Test
+    void workerWithOtherShardsOrWithoutRowsIsNoReplica() {
+        List<Member> workers = createNumberedWorkers(4);
+        assertThat(createWarmAssignment(workers.subList(0, 3), DEFAULTS).getReplicas(workers.getFirst()))
+                .isEmpty();
+        Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
+        reports.remove(workers.get(1));
+        WorkerAssignment loading = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
+        assertThat(loading.getReplicas(workers.getFirst())).isEmpty();
+        assertThat(loading.getReplicas(workers.get(1))).isEmpty();
+        assertThat(loading.getReplicas(workers.get(2))).containsExactly(workers.get(3));
+    }
+
+    private static List<Member> createNumberedWorkers(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> new Member("worker-" + number, Role.WORKER, 1, "a", ADDRESS, ADDRESS, number))
+                .toList();
+    }
+
     private static WorkerAssignment createWarmAssignment(List<Member> workers, Settings settings) {
         return new WorkerAssignment(workers, createReports(workers, settings), _ -> true, settings);
     }

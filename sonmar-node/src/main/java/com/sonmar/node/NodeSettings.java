@@ -27,7 +27,7 @@ public final class NodeSettings {
             0,
             0,
             Integer.MAX_VALUE,
-            "Workers whose numbers are equal modulo cache.replica-count form one serving group; 0 takes a hash of the node's name.");
+            "Workers whose numbers are equal modulo cache.replica-count form one serving group; 0 takes a hash of the node's name. Number the workers from 1, so that the groups divide the shards alike and can share their load.");
     public static final Setting<String> HOST =
             Setting.ofText("node.host", "127.0.0.1", "Address that the node listens on and that other nodes use.");
     public static final Setting<Integer> RPC_PORT =
