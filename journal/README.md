@@ -117,6 +117,8 @@ Each file here records one design decision: the problem, the options with their 
 - [jvm-warm-up](jvm-warm-up.md): The cost of starting JVMs, and the class archive.
 - [security](security.md): Loopback without passwords, or TLS and SCRAM throughout.
 - [row-policies](row-policies.md): Where privileges and row policies apply, and why caches and old cuts respect them.
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside the hardware's limits.
+- [replica-choice](replica-choice.md): How a refresh avoids the slowest worker of its group.
 - [scale](scale.md): What failed at 3M changes a second and at a thousand processes.
 
 ## Testing and measurement
