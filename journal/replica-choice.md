@@ -2,8 +2,8 @@
 
 ## Problem
 
-A refresh waits for all workers of its group. At 3M changes a second, [its latency followed the slowest one](where-the-time-goes.md#a-refresh): the p50 was 80 ms in minutes in which a host lost 40% of its CPU time
-to other guests, and 25 ms when none lost 10%. Both groups usually had such a host, so turning to the other group did not help, and none was slow enough for the [status polls](hedged-calls.md).
+A refresh waits for all workers of its group. At 3M changes a second, [its latency followed the slowest one](where-the-time-goes.md#a-refresh): the p50 of a call to a view was 36 to 84 ms in periods in which a host lost 29 to 41% of its CPU time
+to other guests, and 24 ms when none lost 10%. Both groups usually had such a host, so turning to the other group did not help, and none was slow enough for the [status polls](hedged-calls.md).
 
 ## Options
 

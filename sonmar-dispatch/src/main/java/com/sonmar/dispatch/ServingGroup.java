@@ -144,7 +144,8 @@ public final class ServingGroup {
         List<Choice> choices = IntStream.range(0, MAX_SIZE)
                 .boxed()
                 .flatMap(shard -> group.stream().map(worker -> new Choice(shard, worker)))
-                .sorted(Comparator.comparingLong(choice -> -RendezvousHash.computeWeight(choice.shard, requireNonNull(workerIds.get(choice.worker)))))
+                .sorted(Comparator.comparingLong(choice ->
+                        -RendezvousHash.computeWeight(choice.shard, requireNonNull(workerIds.get(choice.worker)))))
                 .toList();
         Map<Integer, Member> owners = new TreeMap<>();
         // A table with few buckets, or a cluster with few shards, uses only the first ones.

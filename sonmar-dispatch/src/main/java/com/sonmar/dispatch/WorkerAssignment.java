@@ -59,7 +59,8 @@ public final class WorkerAssignment {
                         new ServingGroup(
                                 members,
                                 ImmutableMap.copyOf(Maps.filterKeys(
-                                        reports, worker -> getGroupNumber(worker, groupCount) == number)), groupCount)));
+                                        reports, worker -> getGroupNumber(worker, groupCount) == number)),
+                                groupCount)));
         plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())

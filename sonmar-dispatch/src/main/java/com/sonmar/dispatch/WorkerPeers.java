@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.fragment.FragmentRunner;
@@ -13,7 +14,6 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.SplitScan;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,8 +88,7 @@ public final class WorkerPeers implements CachePeers {
         Member chosen = isPreload(request) ? owner : loads.chooseWorker(owner, listReplicas(owner));
         if (!chosen.equals(owner)) {
             try {
-                CacheResult result =
-                        loads.recordCall(chosen, () -> callWorker(chosen, request, attempt, resultMemory));
+                CacheResult result = loads.recordCall(chosen, () -> callWorker(chosen, request, attempt, resultMemory));
                 if (result.hasOutput()) {
                     return result;
                 }
@@ -104,7 +103,8 @@ public final class WorkerPeers implements CachePeers {
         return request.addedTimes().isEmpty()
                 && request.removal() == null
                 && request.windows().stream()
-                        .allMatch(window -> window.positions().equals(request.cut().positions()));
+                        .allMatch(window ->
+                                window.positions().equals(request.cut().positions()));
     }
 
     private List<Member> listReplicas(Member owner) {

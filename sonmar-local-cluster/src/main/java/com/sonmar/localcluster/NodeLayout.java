@@ -81,7 +81,8 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         List<NodeLayout> workers =
                 clusterNodes.stream().filter(node -> node.role == Role.WORKER).toList();
         List<String> zones = workers.stream().map(NodeLayout::zone).distinct().toList();
-        int indexInZone = workers.stream().filter(node -> node.zone.equals(zone)).toList().indexOf(this);
+        int indexInZone =
+                workers.stream().filter(node -> node.zone.equals(zone)).toList().indexOf(this);
         return 1 + (zones.size() % 2 == 0 ? zones.indexOf(zone) + zones.size() * indexInZone : workers.indexOf(this));
     }
 
