@@ -39,10 +39,11 @@ final class LateQueries {
         windowStartNanos = nowNanos;
     }
 
-    void advanceTime(long nowNanos) {
+    /** Returns whether a window has ended, and queries are refused in the next one. */
+    boolean advanceTime(long nowNanos) {
         long windowCount = (nowNanos - windowStartNanos) / WINDOW_NANOS;
         if (windowCount == 0) {
-            return;
+            return false;
         }
         if (lateCount + refusalCount / windowCount < MIN_LATE_COUNT) {
             calmWindowCount = (int) Math.min(calmWindowCount + windowCount, MIN_CONGESTED_WINDOW_COUNT);
@@ -63,6 +64,11 @@ final class LateQueries {
         arrivalCount = 0;
         answerCount = 0;
         refusalCount = 0;
+        return isOverloaded();
+    }
+
+    private boolean isOverloaded() {
+        return congestedWindowCount == MIN_CONGESTED_WINDOW_COUNT && calmWindowCount == 0;
     }
 
     /** The queries of one statement shape. */
@@ -77,17 +83,17 @@ final class LateQueries {
             this.firstSeenNanos = firstSeenNanos;
         }
 
-        /** Counts an arrival, and returns whether it is refused: a shape that is mostly answered in time is not. */
+        /** Counts an arrival, and returns whether it is refused. */
         boolean refusesArrival(long nowNanos) {
             arrivalCount++;
-            rotateAnswerCounts();
-            return shapeLateCount > Math.max(currentAnswerCount, previousAnswerCount) && refusesLateQuery(nowNanos);
+            return refusesQuery(shapeLateCount, nowNanos);
         }
 
-        /** Returns whether a late query that has not started is refused. */
-        boolean refusesLateQuery(long nowNanos) {
-            boolean isRefused = congestedWindowCount == MIN_CONGESTED_WINDOW_COUNT
-                    && calmWindowCount == 0
+        /** Returns whether a query is refused that has {@code olderLateCount} before it. A shape may have a late query for each answer a second. */
+        boolean refusesQuery(int olderLateCount, long nowNanos) {
+            rotateAnswerCounts();
+            boolean isRefused = olderLateCount > Math.max(currentAnswerCount, previousAnswerCount)
+                    && isOverloaded()
                     && nowNanos - firstSeenNanos >= MIN_SHAPE_AGE_NANOS;
             refusalCount += isRefused ? 1 : 0;
             return isRefused;

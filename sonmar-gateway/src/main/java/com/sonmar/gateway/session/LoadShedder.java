@@ -3,6 +3,8 @@ package com.sonmar.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.GatewaySettings;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ public final class LoadShedder {
     /** A query that has run this long counts only against its own shape, or a few stalled shapes would displace all others. */
     private static final long LATE_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A query that ends sooner is worth the work that it has done. */
+    private static final long MIN_INTERRUPTED_QUERY_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** A query that is canceled in the queue after this long has reached its client's timeout. */
     private static final long MIN_CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -37,6 +43,7 @@ public final class LoadShedder {
     private final OverloadDetector detector;
     private final LateQueries lateQueries;
     private final SequencedSet<Ticket> runningTickets = new LinkedHashSet<>();
+    private final SequencedSet<Ticket> lateTickets = new LinkedHashSet<>();
 
     /** By their hashes, in the order of their last use. */
     private final SequencedMap<Long, LateQueries.Shape> interactiveShapes = new LinkedHashMap<>(16, 0.75f, true);
@@ -61,10 +68,25 @@ public final class LoadShedder {
 
     private void advanceTime(long nowNanos) {
         while (!runningTickets.isEmpty() && nowNanos - runningTickets.getFirst().startNanos > LATE_QUERY_NANOS) {
-            requireNonNull(runningTickets.removeFirst().shape).addLateQueries(1);
+            lateTickets.add(runningTickets.removeFirst());
+            requireNonNull(lateTickets.getLast().shape).addLateQueries(1);
         }
         detector.advanceTime(nowNanos, pendingCount);
-        lateQueries.advanceTime(nowNanos);
+        if (lateQueries.advanceTime(nowNanos)) {
+            interruptLateQueries(nowNanos);
+        }
+    }
+
+    /** A shape's oldest queries are kept, since the others mostly wait for the same steps. */
+    private void interruptLateQueries(long nowNanos) {
+        Multiset<LateQueries.Shape> olderCounts = HashMultiset.create();
+        for (Ticket ticket : lateTickets) {
+            LateQueries.Shape shape = requireNonNull(ticket.shape);
+            if (nowNanos - ticket.startNanos > MIN_INTERRUPTED_QUERY_NANOS
+                    && shape.refusesQuery(olderCounts.add(shape, 1), nowNanos)) {
+                ticket.interruptQuery();
+            }
+        }
     }
 
     private void checkCapacity(LateQueries.Shape shape, long nowNanos) {
@@ -96,6 +118,9 @@ public final class LoadShedder {
         /** Null unless an interactive query has been admitted. */
         private LateQueries.@Nullable Shape shape;
 
+        private @Nullable Thread interruptibleThread;
+        private boolean isInterrupted;
+
         /** Throws SQLSTATE 53000 to refuse the query. A call for a query that has been admitted does nothing. */
         void startQuery(long shapeHash) {
             if (shape != null || !isEnabled) {
@@ -112,26 +137,46 @@ public final class LoadShedder {
             }
         }
 
-        /** Waits until {@code permit} is granted, or throws SQLSTATE 53000 like {@link #checkQueuedQuery}. */
+        /** Runs {@code query}, which ends with SQLSTATE 53000 if the gateway refuses it meanwhile. */
+        <T> T runInterruptibly(Supplier<T> query) {
+            setInterruptibleThread(Thread.currentThread());
+            try {
+                return query.get();
+            } catch (SonmarException e) {
+                throw setInterruptibleThread(null) && e.getState() == SqlState.QUERY_CANCELED
+                        ? createLateShapeRefusal()
+                        : e;
+            } finally {
+                setInterruptibleThread(null);
+            }
+        }
+
+        /** Returns whether the gateway has interrupted the current thread since the last call, and clears that interrupt. */
+        private synchronized boolean setInterruptibleThread(@Nullable Thread thread) {
+            boolean wasInterrupted = isInterrupted;
+            if (wasInterrupted) {
+                Thread.interrupted();
+            }
+            isInterrupted = false;
+            interruptibleThread = thread;
+            return wasInterrupted;
+        }
+
+        private synchronized void interruptQuery() {
+            if (interruptibleThread != null) {
+                isInterrupted = true;
+                interruptibleThread.interrupt();
+            }
+        }
+
         void awaitPermit(QueryAdmission.Permit permit) {
             try {
-                permit.waitUntilGranted(this::checkQueuedQuery);
+                permit.waitUntilGranted();
             } catch (SonmarException e) {
                 if (e.getState() == SqlState.QUERY_CANCELED) {
                     recordQueueCancellation(permit.getShapeHash());
                 }
                 throw e;
-            }
-        }
-
-        /** Throws SQLSTATE 53000 to refuse a query that has not started. The older its time literals become, the more rows it reads. */
-        void checkQueuedQuery() {
-            synchronized (LoadShedder.this) {
-                long nowNanos = clock.read();
-                advanceTime(nowNanos);
-                if (shape != null && !runningTickets.contains(this) && shape.refusesLateQuery(nowNanos)) {
-                    throw createLateShapeRefusal();
-                }
             }
         }
 
@@ -165,7 +210,7 @@ public final class LoadShedder {
                 synchronized (LoadShedder.this) {
                     shape = null;
                     pendingCount--;
-                    if (!runningTickets.remove(this)) {
+                    if (!runningTickets.remove(this) && lateTickets.remove(this)) {
                         ended.addLateQueries(-1);
                     }
                 }

@@ -192,6 +192,13 @@ final class PlannedStatement implements SessionStatement {
 
     private StatementResult executeRead(Function<PinnedCut, List<Value>> parameters) {
         session.getLoadTicket().startQuery(shapeHash);
+        // A COPY writes to the connection, which an interrupt would close.
+        return statement.kind() == Kind.COPY_TO
+                ? admitAndRead(parameters)
+                : session.getLoadTicket().runInterruptibly(() -> admitAndRead(parameters));
+    }
+
+    private StatementResult admitAndRead(Function<PinnedCut, List<Value>> parameters) {
         long startNanos = System.nanoTime();
         boolean hasFreshCut =
                 findCutToken() == null && !session.getTransaction().isRepeatableRead();

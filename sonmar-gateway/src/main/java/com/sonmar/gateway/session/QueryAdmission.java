@@ -191,14 +191,10 @@ public final class QueryAdmission {
             return shapeHash;
         }
 
-        /** {@code check} runs periodically, and may throw to end the wait. */
-        void waitUntilGranted(Runnable check) {
+        void waitUntilGranted() {
             try {
                 while (!granted.await(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
                     grantPermits(shapeHash);
-                    if (!isGranted()) {
-                        check.run();
-                    }
                 }
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
@@ -111,13 +112,19 @@ class LoadShedderTest {
     }
 
     @Test
-    void queuedQueriesOfAStarvedShapeAreRefused() {
+    void lateQueriesOfAStarvedShapeAreRefusedExceptTheOldest() {
         learnShape(COSTLY_SHAPE);
         runLoad(60, 1, CAPACITY);
-        runStarvedLoad(5);
-        assertThatNoException().isThrownBy(starvedTickets.getFirst()::checkQueuedQuery);
-        runStarvedLoad(8);
-        assertThatThrownBy(starvedTickets.getFirst()::checkQueuedQuery).hasMessageContaining("overloaded");
+        runStarvedLoad(1);
+        LoadShedder.Ticket oldest = starvedTickets.removeFirst();
+        LoadShedder.Ticket younger = starvedTickets.removeFirst();
+        assertThat(younger.runInterruptibly(() -> runStarvedQuery(8))).isTrue();
+        assertThat(oldest.runInterruptibly(() -> runStarvedQuery(8))).isTrue();
+        assertThatThrownBy(() -> younger.runInterruptibly(() -> runStarvedQuery(2)))
+                .isInstanceOfSatisfying(
+                        SonmarException.class,
+                        e -> assertThat(e.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+        assertThat(Thread.currentThread().isInterrupted()).isFalse();
     }
 
     @Test
@@ -143,6 +150,12 @@ class LoadShedderTest {
         starvedTickets.stream().skip(1).forEach(LoadShedder.Ticket::endQuery);
         runLoad(3, 1, CAPACITY);
         assertThat(runStarvedLoad(1)).isZero();
+    }
+
+    private boolean runStarvedQuery(int seconds) {
+        runStarvedLoad(seconds);
+        Futures.checkInterrupted();
+        return true;
     }
 
     private void learnShape(long shapeHash) {

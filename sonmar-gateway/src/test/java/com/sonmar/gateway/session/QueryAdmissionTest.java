@@ -129,7 +129,7 @@ class QueryAdmissionTest {
         assertThat(admission.getQueuedCount()).isEqualTo(4);
 
         advanceSeconds(61);
-        permits.get(1).waitUntilGranted(() -> {});
+        permits.get(1).waitUntilGranted();
 
         assertThat(permits).allMatch(Permit::isGranted);
     }

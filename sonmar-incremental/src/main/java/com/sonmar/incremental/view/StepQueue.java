@@ -1,10 +1,11 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.common.concurrent.Futures;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the concurrent steps of one view. Each starts from the target of the one before it, so all compute their deltas at once,
@@ -15,10 +16,9 @@ final class StepQueue {
     private static final int MAX_RUNNING_COUNT = 16;
 
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT, true);
-    private @Nullable Step lastStep;
 
-    /** Increases when a step fails, after which no new step follows the running ones. */
-    private int generation;
+    /** The running steps that can still be applied, in their order. */
+    private final List<Step> chain = new ArrayList<>();
 
     /** {@code currentVersion} gives the start of the step if no other is running. */
     Step addStep(Supplier<IncrementalView.Version> currentVersion, IncrementalView.Version target) {
@@ -28,10 +28,11 @@ final class StepQueue {
             throw Futures.toCancellation(e);
         }
         synchronized (this) {
-            lastStep = lastStep == null
-                    ? new Step(currentVersion.get(), target, CompletableFuture.completedFuture(true))
-                    : new Step(lastStep.target, target, lastStep.completion);
-            return lastStep;
+            chain.add(
+                    chain.isEmpty()
+                            ? new Step(currentVersion.get(), target, CompletableFuture.completedFuture(true))
+                            : new Step(chain.getLast().target, target, chain.getLast().completion));
+            return chain.getLast();
         }
     }
 
@@ -41,7 +42,6 @@ final class StepQueue {
         private final IncrementalView.Version target;
         private final CompletableFuture<Boolean> previousCompletion;
         private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-        private final int stepGeneration = generation;
         private boolean isApplied;
 
         private Step(
@@ -69,9 +69,10 @@ final class StepQueue {
         @Override
         public void close() {
             synchronized (StepQueue.this) {
-                if (stepGeneration == generation && (!isApplied || lastStep == this)) {
-                    lastStep = null;
-                    generation++;
+                int index = chain.indexOf(this);
+                if (index >= 0) {
+                    // The steps before one that has failed stay, or the next step would read their rows again.
+                    chain.subList(index, isApplied ? index + 1 : chain.size()).clear();
                 }
             }
             completion.complete(true);
