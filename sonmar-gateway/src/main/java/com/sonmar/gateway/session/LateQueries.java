@@ -19,6 +19,8 @@ final class LateQueries {
     /** A backlog that is below this fraction of its peak is draining. */
     private static final double MIN_FRACTION_OF_PEAK = 0.9;
 
+    private static final double PEAK_DECAY_FACTOR = 0.97;
+
     /** With fewer answers for each arrival, the queries wait for a node and not for CPU time. */
     private static final double MIN_ANSWERED_FRACTION = 0.25;
 
@@ -31,7 +33,7 @@ final class LateQueries {
     private int answerCount;
     private int refusalCount;
     private int lateCount;
-    private int peakLateCount;
+    private double peakLateCount;
     private int congestedWindowCount;
     private int calmWindowCount;
 
@@ -53,7 +55,7 @@ final class LateQueries {
             }
         } else {
             calmWindowCount = 0;
-            peakLateCount = Math.max(peakLateCount, lateCount);
+            peakLateCount = Math.max(PEAK_DECAY_FACTOR * peakLateCount, lateCount);
             if (lateCount >= MIN_FRACTION_OF_PEAK * peakLateCount
                     && answerCount > MIN_ANSWERED_FRACTION * arrivalCount) {
                 congestedWindowCount = Math.min(congestedWindowCount + 1, MIN_CONGESTED_WINDOW_COUNT);

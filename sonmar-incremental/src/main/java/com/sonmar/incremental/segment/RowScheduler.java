@@ -1,11 +1,9 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.concurrent.Carriers;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
-import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -20,16 +18,12 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the cache's work on rows, shortest job first. Long jobs have threads of low priority, so that the operating system
- * preempts them for refreshes. Neither shares a thread with scans. On saturated cores, the costliest jobs get only the time
- * that the others leave; see journal/backlog.md. Thread-safe.
+ * preempts them for refreshes. Neither shares a thread with scans. See journal/backlog.md for saturated cores. Thread-safe.
  */
 public final class RowScheduler implements AutoCloseable {
     /** Writing a row to a segment costs about as much as scanning this many. */
@@ -52,9 +46,6 @@ public final class RowScheduler implements AutoCloseable {
     /** So many long jobs wait only while many views start, and then no refresh needs the cores that they usually leave free. */
     private static final int MIN_BACKLOG_JOB_COUNT = 24;
 
-    private static final int MAX_QUEUED_THREADS_PER_CARRIER = 4;
-    private static final long PAUSE_NANOS = Duration.ofMillis(2).toNanos();
-
     private final int maxThreadCount =
             HeapLimit.scaleCount(HEAP_BYTES_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
     private final int usualThreadCount = Math.min(maxThreadCount, 8 + maxThreadCount / 8);
@@ -67,16 +58,7 @@ public final class RowScheduler implements AutoCloseable {
     private final Deque<SegmentScanner.Buffers> idleBuffers = new ConcurrentLinkedDeque<>();
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
 
-    private final AtomicInteger pausedThreadCount = new AtomicInteger();
-    private final BooleanSupplier hasCarrierBacklog;
-
     public RowScheduler() {
-        this(() -> Carriers.hasBacklog(MAX_QUEUED_THREADS_PER_CARRIER));
-    }
-
-    /** {@code hasCarrierBacklog} returns whether virtual threads wait for the cores. */
-    RowScheduler(BooleanSupplier hasCarrierBacklog) {
-        this.hasCarrierBacklog = hasCarrierBacklog;
         foreground = createPool("view-", Thread.NORM_PRIORITY);
         background = createPool("view-start-", Thread.MIN_PRIORITY + 1);
     }
@@ -146,25 +128,6 @@ public final class RowScheduler implements AutoCloseable {
         }
     }
 
-    /**
-     * Virtual threads read the log and run the cheap refreshes. The operating system would give them only half of saturated cores,
-     * so three quarters of the foreground threads wait for them between two tasks.
-     */
-    private void yieldToCarriers() {
-        while (foreground.getQueue().peek() instanceof RankedTask<?> next
-                && next.rank > 0
-                && hasCarrierBacklog.getAsBoolean()) {
-            boolean mayPause = pausedThreadCount.incrementAndGet() <= usualThreadCount * 3 / 4;
-            if (mayPause) {
-                LockSupport.parkNanos(PAUSE_NANOS);
-            }
-            pausedThreadCount.decrementAndGet();
-            if (!mayPause) {
-                return;
-            }
-        }
-    }
-
     private <T> List<T> runInPool(ThreadPoolExecutor pool, long rank, List<Supplier<T>> tasks) {
         List<RankedTask<T>> futures = tasks.stream()
                 .map(task -> new RankedTask<>(task, rank, nextSequence.getAndIncrement()))
@@ -197,25 +160,13 @@ public final class RowScheduler implements AutoCloseable {
     }
 
     private ThreadPoolExecutor createPool(String name, int priority) {
-        ThreadPoolExecutor pool =
-                new ThreadPoolExecutor(
-                        usualThreadCount,
-                        usualThreadCount,
-                        1,
-                        TimeUnit.MINUTES,
-                        new PriorityBlockingQueue<>(),
-                        Thread.ofPlatform()
-                                .name(name, 0)
-                                .daemon()
-                                .priority(priority)
-                                .factory()) {
-                    @Override
-                    protected void afterExecute(Runnable task, @Nullable Throwable failure) {
-                        if (this == foreground) {
-                            yieldToCarriers();
-                        }
-                    }
-                };
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                usualThreadCount,
+                usualThreadCount,
+                1,
+                TimeUnit.MINUTES,
+                new PriorityBlockingQueue<>(),
+                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

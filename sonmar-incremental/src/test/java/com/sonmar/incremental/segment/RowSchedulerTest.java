@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RowSchedulerTest {
@@ -27,7 +25,7 @@ class RowSchedulerTest {
 
     @Test
     void idleSchedulerRunsMediumJobsInlineAndLongJobsInTheBackground() {
-        try (RowScheduler scheduler = new RowScheduler(() -> false)) {
+        try (RowScheduler scheduler = new RowScheduler()) {
             assertThat(findJobThread(scheduler, MEDIUM_COST)).isSameAs(Thread.currentThread());
             assertThat(findJobThread(scheduler, LONG_JOB_COST).getName()).startsWith("view-start-");
         }
@@ -35,7 +33,7 @@ class RowSchedulerTest {
 
     @Test
     void saturatedSchedulerQueuesAllButSmallJobs() {
-        try (RowScheduler scheduler = new RowScheduler(() -> false);
+        try (RowScheduler scheduler = new RowScheduler();
                 TaskGroup jobs = new TaskGroup(Integer.MAX_VALUE)) {
             for (int index = 0; index < JOB_COUNT; index++) {
                 startJob(jobs, () -> scheduler.runTasks(LARGE_COST, List.of(this::awaitTaskPermit)));
@@ -52,14 +50,6 @@ class RowSchedulerTest {
             assertThat(jobThreads)
                     .hasSize(2)
                     .allMatch(thread -> thread.getName().matches("view-\\d+"));
-        }
-    }
-
-    @Test
-    void jobsEndDuringALastingBacklogOfVirtualThreads() {
-        try (RowScheduler scheduler = new RowScheduler(() -> true)) {
-            List<Supplier<Integer>> tasks = Collections.nCopies(1000, () -> 1);
-            assertThat(scheduler.runTasks(LARGE_COST, tasks)).hasSize(1000);
         }
     }
 
