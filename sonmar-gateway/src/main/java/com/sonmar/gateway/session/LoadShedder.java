@@ -29,7 +29,8 @@ public final class LoadShedder {
     private static final long LATE_QUERY_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A query that ends sooner is worth the work that it has done. */
-    private static final long MIN_INTERRUPTED_QUERY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long MIN_INTERRUPTED_QUERY_NANOS =
+            Duration.ofSeconds(2).toNanos();
 
     /** A query that is canceled in the queue after this long has reached its client's timeout. */
     private static final long MIN_CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();

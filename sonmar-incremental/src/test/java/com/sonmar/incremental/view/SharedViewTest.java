@@ -80,6 +80,36 @@ class SharedViewTest {
     }
 
     @Test
+    void stepAfterACanceledOneFollowsTheRunningStepBeforeIt(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Views views = new Views(
+                    holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            upsertRows(tables);
+            Positions positions = tables.getPositions();
+            checkRefresh(tables, views, NOW, positions);
+            release = new CompletableFuture<>();
+            List<Future<CacheOutcome>> refreshes = new ArrayList<>();
+            try {
+                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 10 * SECOND, positions)));
+                await().until(() -> removedTimes.size() == 1);
+                try (ExecutorService canceled = Executors.newVirtualThreadPerTaskExecutor()) {
+                    var _ = canceled.submit(() -> checkRefresh(tables, views, NOW + 11 * SECOND, positions));
+                    await().until(() -> removedTimes.size() == 2);
+                    canceled.shutdownNow();
+                }
+                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 12 * SECOND, positions)));
+                await().until(() -> removedTimes.size() == 3);
+            } finally {
+                release.complete(true);
+            }
+            assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh) == CacheOutcome.REFRESHED);
+            assertThat(removedTimes).extracting(TimeRanges::getLength).containsExactly(10 * SECOND, SECOND, 2 * SECOND);
+        }
+    }
+
+    @Test
     void refreshesThatAwaitTheFirstStateStepInTheOrderOfTheirWindows(@TempDir Path directory) throws IOException {
         try (TableFixture tables = new TableFixture(directory, 1 << 28);
                 LocalWorker worker = new LocalWorker(tables);
