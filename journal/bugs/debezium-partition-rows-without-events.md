@@ -12,3 +12,6 @@
   Rejected: looking up keys only when the statistics of `pg_inherits` count a deletion. They lag, are reset by a crash, and do not exist on a standby.
 - **Cost:** Some harmless cases need a reload: an empty table that is attached and written before the next check, `VACUUM FULL` of an empty relation, `pg_repack`, and an `ALTER TABLE` that rewrites a column that is not copied.
 - **Test:** `UpstreamCheckTest.aPartitionThatGainsOrLosesRowsWithoutEventsIsDetected`, `DebeziumCheckTest.aPartitionThatLosesItsRowsBeforeAnyCheckIsDetected`.
+- **On real processes:** A model that did not write the second fix ran it once with PostgreSQL 15, Kafka Connect 4.3 and Debezium 3.7. A new partition was dropped, detached, truncated in its creating transaction, or dropped with one row
+  among 49,001 other new keys. Each source stopped after 116 to 123 s. Two right copies, one of them under deletes and moves between partitions, continued for 270 s and were equal.
+  Without `NewRowCheck`, the four wrong copies continued with no `error`, and the three cases of `DebeziumCheckTest` that expect a reload failed.

@@ -83,7 +83,7 @@ public final class ChaosCommand implements Callable<Integer> {
             paramLabel = "HOST:SQL_PORT:HTTP_PORT",
             split = ",",
             description =
-                    "Use this existing cluster and inject no faults. It replaces the tables chaos_events, chaos_orders and chaos_counters.")
+                    "Use this existing cluster and inject no faults. It replaces the tables chaos_events, chaos_orders, chaos_counters, chaos_checking, chaos_savings, chaos_ledger, chaos_erasures and chaos_versions.")
     List<String> gatewayAddresses = new ArrayList<>();
 
     @Option(
