@@ -39,7 +39,10 @@ public record EncodedBatch(List<EncodedColumn> columns, int @Nullable [] rows, i
     }
 
     public Batch decodeRows() {
-        ArrayPool pool = ArrayPool.createAllocating();
+        return decodeRows(ArrayPool.createAllocating());
+    }
+
+    public Batch decodeRows(ArrayPool pool) {
         return new Batch(Transforms.mapList(columns, column -> column.decodeRows(rows, rowCount, pool)), rowCount);
     }
 }

@@ -19,6 +19,6 @@ public interface EncodedColumn {
     }
 
     static EncodedColumn of(Vector vector) {
-        return (rows, count, _) -> rows == null ? vector : vector.select(rows, count);
+        return (rows, count, pool) -> rows == null ? vector : vector.select(rows, count, pool);
     }
 }

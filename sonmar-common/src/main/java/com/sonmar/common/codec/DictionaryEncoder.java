@@ -16,9 +16,12 @@ public final class DictionaryEncoder {
     /** The distinct values in order of first use, and each row's index into them. */
     public record Encoding(BinaryVector dictionary, long[] indexes) {}
 
-    /** Returns null if over half of the rows, or over 4,096, are distinct. The result depends only on the values. */
-    static @Nullable Encoding encode(BinaryVector vector) {
-        return encode(vector, MAX_ENTRY_COUNT, new long[vector.size()]);
+    /** Returns null if over half of the rows, or over 4,096, are distinct. The result, in {@code indexes}, depends only on the values. */
+    static @Nullable Encoding encode(BinaryVector vector, long[] indexes) {
+        if (vector.nulls() != null) {
+            Arrays.fill(indexes, 0, vector.size(), 0);
+        }
+        return encode(vector, MAX_ENTRY_COUNT, indexes);
     }
 
     /** Returns null if over half of the rows, or over {@code maxEntryCount}, are distinct. It overwrites {@code indexes}, except at null rows. */

@@ -11,6 +11,7 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.ObjectVector.Decimals;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
@@ -61,7 +62,7 @@ public final class VectorCodec {
                 Arrays.setAll(bits, row -> Double.doubleToLongBits(doubles.values()[row]));
                 PackedLongs.write(bits, doubles.nulls(), size, sink);
             }
-            case BinaryVector binary -> writeBinary(binary, layout, sink);
+            case BinaryVector binary -> SharedArrays.borrowPool(pool -> writeBinary(binary, layout, sink, pool));
             case ObjectVector objects
             when layout == Layout.TRANSIENT
                     && ObjectVector.getDecimals(objects) instanceof Decimals(LongVector unscaled, int scale) -> {
@@ -212,19 +213,19 @@ public final class VectorCodec {
         PackedLongs.write(indexes.values(), indexes.nulls(), indexes.size(), sink);
     }
 
-    private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink) {
+    private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink, ArrayPool pool) {
+        long[] indexes = pool.takeLongs(vector.size());
         if (layout == Layout.TRANSIENT
                 && vector instanceof DictionaryVector encoded
                 && encoded.dictionary().getSizeInBytes() * MIN_ROWS_PER_DICTIONARY_BYTE <= vector.size()) {
-            long[] indexes = new long[vector.size()];
-            for (int row = 0; row < indexes.length; row++) {
+            for (int row = 0; row < vector.size(); row++) {
                 indexes[row] = encoded.indexes()[row];
             }
-            writeDictionary(encoded.dictionary(), LongVector.of(indexes), sink);
+            writeDictionary(encoded.dictionary(), new LongVector(indexes, null, vector.size()), sink);
             return;
         }
         DictionaryEncoder.Encoding encoding =
-                layout == Layout.TRANSIENT && vector.size() == 1 ? null : DictionaryEncoder.encode(vector);
+                layout == Layout.TRANSIENT && vector.size() == 1 ? null : DictionaryEncoder.encode(vector, indexes);
         if (encoding == null && layout == Layout.TRANSIENT) {
             sink.putByte(UNCOMPRESSED_BYTES);
             long[] lengths = getLengths(vector);

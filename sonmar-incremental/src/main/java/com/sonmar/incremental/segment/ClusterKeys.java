@@ -1,5 +1,7 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -28,21 +30,30 @@ record ClusterKeys(long[] lows, long[] highs) {
                 || Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID).contains(type.kind());
     }
 
-    /** Returns the key of each row. That of a NULL is arbitrary, because bounds admit no NULL. */
-    static long[] computeKeys(Vector column) {
-        if (column instanceof LongVector longs && longs.nulls() == null && longs.values().length == longs.size()) {
-            return longs.values();
+    /** Returns the key of each row of {@code batches} in the column at {@code columnIndex}, in {@link SegmentScratch#values}. */
+    static LongVector readKeys(List<EncodedBatch> batches, int columnIndex, SegmentScratch scratch) {
+        int start = 0;
+        for (EncodedBatch batch : batches) {
+            computeKeys(batch.decodeColumn(columnIndex, scratch.batchPool), scratch.batchPool, scratch.values, start);
+            scratch.batchPool.releaseArrays();
+            start += batch.rowCount();
         }
-        if (column instanceof LongVector longs) {
-            long[] keys = Arrays.copyOf(longs.values(), longs.size());
-            for (int row = 0; longs.nulls() != null && row < keys.length; row++) {
-                keys[row] = longs.isNull(row) ? 0 : keys[row];
+        return new LongVector(scratch.values, null, start);
+    }
+
+    /** Writes the key of each row to {@code keys} from {@code start} on. That of a NULL is arbitrary, because bounds admit no NULL. */
+    private static void computeKeys(Vector column, ArrayPool pool, long[] keys, int start) {
+        if (column instanceof LongVector(long[] values, boolean[] nulls, int size)) {
+            System.arraycopy(values, 0, keys, start, size);
+            for (int row = 0; nulls != null && row < size; row++) {
+                keys[start + row] = nulls[row] ? 0 : values[row];
             }
-            return keys;
+            return;
         }
-        long[] hashes = VectorHashes.hashRows(List.of(column), column.size());
-        Arrays.setAll(hashes, row -> hashes[row] >>> -HASH_BIT_COUNT);
-        return hashes;
+        long[] hashes = VectorHashes.hashRows(List.of(column), column.size(), pool);
+        for (int row = 0; row < column.size(); row++) {
+            keys[start + row] = hashes[row] >>> -HASH_BIT_COUNT;
+        }
     }
 
     /** Returns nothing if any key may be within {@code bounds}. */
@@ -68,7 +79,8 @@ record ClusterKeys(long[] lows, long[] highs) {
             }
             values.appendObject(range.low().object());
         }
-        long[] keys = computeKeys(values.build());
+        long[] keys = new long[ranges.size()];
+        computeKeys(values.build(), ArrayPool.createAllocating(), keys, 0);
         Arrays.sort(keys);
         return Optional.of(new ClusterKeys(keys, keys));
     }

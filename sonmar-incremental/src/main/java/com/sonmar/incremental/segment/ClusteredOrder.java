@@ -24,6 +24,7 @@ final class ClusteredOrder {
     private static final long MIXED = Long.MAX_VALUE;
 
     private final int column;
+    private final int rowCount;
     private final int[] runsByRow;
 
     /** The first and the last key of each run. */
@@ -34,16 +35,18 @@ final class ClusteredOrder {
 
     private @Nullable RunDirectory secondary;
 
-    ClusteredOrder(int column, long[] keys) {
+    /** It uses {@code runsByRow}, which has at least one element for each of {@code keys}. */
+    ClusteredOrder(int column, LongVector keys, int[] runsByRow) {
         this.column = column;
-        runsByRow = new int[keys.length];
+        this.runsByRow = runsByRow;
+        rowCount = keys.size();
         long[] keysByRank = rankKeys(keys, runsByRow);
         int[] counts = new int[keysByRank.length];
-        for (int rank : runsByRow) {
-            counts[rank]++;
+        for (int row = 0; row < rowCount; row++) {
+            counts[runsByRow[row]]++;
         }
         int[] runsByRank = new int[counts.length];
-        long[] bounds = new long[2 * Math.min(counts.length, 2 * keys.length / MIN_RUN_ROW_COUNT + 1)];
+        long[] bounds = new long[2 * Math.min(counts.length, 2 * rowCount / MIN_RUN_ROW_COUNT + 1)];
         int[] ranges = new int[bounds.length];
         int run = -1;
         for (int rank = 0, end = 0; rank < counts.length; rank++) {
@@ -58,21 +61,19 @@ final class ClusteredOrder {
                 runsByRank[rank] = run;
             }
         }
-        for (int row = 0; row < keys.length; row++) {
+        for (int row = 0; row < rowCount; row++) {
             runsByRow[row] = runsByRank[runsByRow[row]];
         }
         runKeys = Arrays.copyOf(bounds, 2 * run + 2);
         runRows = Arrays.copyOf(ranges, 2 * run + 4);
     }
 
-    /** Returns the segment's row for each row of the input. */
-    int[] computeTargetRows() {
+    /** Writes the segment's row for each row of the input to {@code targetRows}. */
+    void computeTargetRows(int[] targetRows) {
         int[] nextRows = runRows.clone();
-        int[] targetRows = new int[runsByRow.length];
-        for (int row = 0; row < targetRows.length; row++) {
+        for (int row = 0; row < rowCount; row++) {
             targetRows[row] = nextRows[2 * runsByRow[row]]++;
         }
-        return targetRows;
     }
 
     /** Returns the directories, the more selective one first. */
@@ -82,13 +83,13 @@ final class ClusteredOrder {
     }
 
     /** Orders the runs by {@code keys}, those of another column, unless they vary within most runs. Returns whether it did. */
-    boolean tryOrderRuns(int secondaryColumn, long[] keys) {
-        long[] keysByRun = findCommonKeys(keys);
+    boolean tryOrderRuns(int secondaryColumn, LongVector keys) {
+        long[] keysByRun = findCommonKeys(keys.values());
         if (IntStream.range(0, keysByRun.length)
                         .filter(run -> keysByRun[run] == MIXED)
                         .map(this::getRowCount)
                         .sum()
-                > keys.length / 2) {
+                > rowCount / 2) {
             return false;
         }
         LongStream.Builder bounds = LongStream.builder();
@@ -97,9 +98,9 @@ final class ClusteredOrder {
         int end = 0;
         for (int index = 0; index < runs.length; index++) {
             int run = runs[index];
-            int rowCount = getRowCount(run);
+            int runRowCount = getRowCount(run);
             runRows[2 * run] = end;
-            end += rowCount;
+            end += runRowCount;
             runRows[2 * run + 1] = end;
             if (keysByRun[run] != (index + 1 < runs.length ? keysByRun[runs[index + 1]] : MIXED)) {
                 bounds.add(keysByRun[run]).add(keysByRun[run]);
@@ -119,11 +120,11 @@ final class ClusteredOrder {
 
     private long[] findCommonKeys(long[] keys) {
         long[] keysByRun = new long[runKeys.length / 2];
-        for (int row = 0; row < keys.length; row++) {
+        for (int row = 0; row < rowCount; row++) {
             keysByRun[runsByRow[row]] = keys[row];
         }
         long[] differences = new long[keysByRun.length];
-        for (int row = 0; row < keys.length; row++) {
+        for (int row = 0; row < rowCount; row++) {
             differences[runsByRow[row]] |= keysByRun[runsByRow[row]] ^ keys[row];
         }
         Arrays.setAll(keysByRun, run -> differences[run] == 0 ? keysByRun[run] : MIXED);
@@ -131,17 +132,18 @@ final class ClusteredOrder {
     }
 
     /** Returns ascending values that include all {@code keys}, and writes each key's index among them to {@code ranks}. */
-    private static long[] rankKeys(long[] keys, int[] ranks) {
-        LongSummary range = LongSummary.of(LongVector.of(keys));
-        if (Long.compareUnsigned(range.max() - range.min(), Math.min(MAX_COUNTED_RANGE, 8L * keys.length)) < 0) {
-            for (int row = 0; row < keys.length; row++) {
+    private long[] rankKeys(LongVector keyVector, int[] ranks) {
+        long[] keys = keyVector.values();
+        LongSummary range = LongSummary.of(keyVector);
+        if (Long.compareUnsigned(range.max() - range.min(), Math.min(MAX_COUNTED_RANGE, 8L * rowCount)) < 0) {
+            for (int row = 0; row < rowCount; row++) {
                 ranks[row] = (int) (keys[row] - range.min());
             }
             return LongStream.rangeClosed(range.min(), range.max()).toArray();
         }
-        long[] distinct = new long[keys.length];
+        long[] distinct = new long[rowCount];
         int count = 0;
-        for (int row : RadixSorter.sortRows(LongVector.of(keys))) {
+        for (int row : RadixSorter.sortRows(keyVector)) {
             if (count == 0 || keys[row] != distinct[count - 1]) {
                 distinct[count++] = keys[row];
             }

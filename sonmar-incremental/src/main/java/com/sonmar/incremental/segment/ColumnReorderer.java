@@ -34,22 +34,26 @@ final class ColumnReorderer {
     private static final int MAX_DICTIONARY_SIZE = 64;
 
     private final List<EncodedBatch> batches;
+    private final int rowCount;
     private final int[] targetRows;
     private final ByteSink sink;
 
-    private final ArrayPool pool = ArrayPool.createRecycling();
+    private final ArrayPool pool;
     private final long[] values;
     private final byte[] indexes;
     private final long[] blockValues;
     private boolean @Nullable [] nulls;
 
-    ColumnReorderer(List<EncodedBatch> batches, int[] targetRows, ByteSink sink) {
+    /** The order is that of {@link SegmentScratch#targetRows}. */
+    ColumnReorderer(List<EncodedBatch> batches, int rowCount, SegmentScratch scratch, ByteSink sink) {
         this.batches = batches;
-        this.targetRows = targetRows;
+        this.rowCount = rowCount;
         this.sink = sink;
-        values = new long[targetRows.length];
-        indexes = new byte[targetRows.length];
-        blockValues = new long[Math.min(targetRows.length, Batch.TARGET_ROW_COUNT)];
+        targetRows = scratch.targetRows;
+        pool = scratch.batchPool;
+        values = scratch.values;
+        indexes = scratch.indexes;
+        blockValues = scratch.blockValues;
     }
 
     SegmentColumn writeColumn(int column, DataType type) {
@@ -64,7 +68,7 @@ final class ColumnReorderer {
                     ? packBlocks(blocks, null)
                     : encodeBlocks(
                             start -> VectorCodec.write(blocks.apply(start), VectorCodec.Layout.TRANSIENT, sink),
-                            LongSummary.of(new LongVector(values, nulls, values.length)));
+                            LongSummary.of(new LongVector(values, nulls, rowCount)));
         }
         return type.getRepresentation() == Representation.BYTES
                         && scatterIndexes(column) instanceof BytesVector dictionary
@@ -75,8 +79,8 @@ final class ColumnReorderer {
     /** Returns the values of the last column, which are small, and neither negative nor NULL. */
     BitSet listDistinctValues(LongSummary summary) {
         boolean[] isPresent = new boolean[Math.toIntExact(summary.max() + 1)];
-        for (long value : values) {
-            isPresent[(int) value] = true;
+        for (int row = 0; row < rowCount; row++) {
+            isPresent[(int) values[row]] = true;
         }
         BitSet distinct = new BitSet();
         IntStream.range(0, isPresent.length).filter(value -> isPresent[value]).forEach(distinct::set);
@@ -159,7 +163,7 @@ final class ColumnReorderer {
     private int finishBatch(Vector part, int start) {
         for (int row = 0; part.nulls() != null && row < part.size(); row++) {
             if (part.isNull(row)) {
-                nulls = nulls == null ? new boolean[values.length] : nulls;
+                nulls = nulls == null ? new boolean[rowCount] : nulls;
                 nulls[targetRows[start + row]] = true;
             }
         }
@@ -168,7 +172,7 @@ final class ColumnReorderer {
     }
 
     private int countBlockRows(int start) {
-        return Math.min(blockValues.length, values.length - start);
+        return Math.min(Batch.TARGET_ROW_COUNT, rowCount - start);
     }
 
     private LongVector createBlock(int start) {
@@ -194,7 +198,7 @@ final class ColumnReorderer {
 
     /** {@code blockWriter} receives the first row of each block. Returns {@link SegmentColumn#blockOffsets}. */
     private int[] writeBlocks(IntConsumer blockWriter) {
-        int[] offsets = new int[Math.ceilDiv(values.length, Batch.TARGET_ROW_COUNT) + 1];
+        int[] offsets = new int[Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT) + 1];
         offsets[0] = sink.size();
         for (int block = 1; block < offsets.length; block++) {
             blockWriter.accept((block - 1) * Batch.TARGET_ROW_COUNT);
@@ -205,8 +209,8 @@ final class ColumnReorderer {
 
     private SegmentColumn gatherColumn(int column, DataType type) {
         Vector vector = new ColumnConcatenator().readColumn(batches, column, type);
-        int[] sourceRows = new int[targetRows.length];
-        for (int row = 0; row < targetRows.length; row++) {
+        int[] sourceRows = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
             sourceRows[targetRows[row]] = row;
         }
         return encodeBlocks(

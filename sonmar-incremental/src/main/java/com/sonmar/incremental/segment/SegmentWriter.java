@@ -2,10 +2,10 @@ package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
@@ -70,13 +70,27 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     }
 
     Segment writeSegment(List<WeightedBatch> weightedBatches, boolean isRemoval) {
+        int rowCount = weightedBatches.stream().mapToInt(batch -> batch.rows().rowCount()).sum();
+        return SegmentScratch.borrowScratch(
+                rowCount,
+                scratch -> ByteSink.borrowSink(
+                        layout.columns().size() * (64 + rowCount * 3 / 2),
+                        sink -> encodeSegment(weightedBatches, rowCount, isRemoval, scratch, sink)));
+    }
+
+    private Segment encodeSegment(
+            List<WeightedBatch> weightedBatches, int rowCount, boolean isRemoval, SegmentScratch scratch, ByteSink sink) {
         List<EncodedBatch> batches =
                 weightedBatches.stream().map(WeightedBatch::rows).toList();
-        int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
-        ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches);
-        int[] targetRows = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.computeTargetRows();
-        ByteSink sink = new ByteSink(layout.columns().size() * (64 + rowCount * 5 / 4));
-        ColumnReorderer reorderer = new ColumnReorderer(batches, targetRows, sink);
+        ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, scratch);
+        if (clustered == null) {
+            for (int row = 0; row < rowCount; row++) {
+                scratch.targetRows[row] = row;
+            }
+        } else {
+            clustered.computeTargetRows(scratch.targetRows);
+        }
+        ColumnReorderer reorderer = new ColumnReorderer(batches, rowCount, scratch, sink);
         List<SegmentColumn> columns = new ArrayList<>();
         BitSet shards = new BitSet();
         for (int index = 0; index < layout.columns().size(); index++) {
@@ -124,13 +138,11 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                                 <= ExcessBytes.VALUE_BYTES);
     }
 
-    private ClusteredOrder sortRows(List<EncodedBatch> batches) {
-        IntFunction<long[]> keyReader = column -> {
-            int index = layout.columns().indexOf(column);
-            return ClusterKeys.computeKeys(new ColumnConcatenator()
-                    .readColumn(batches, index, layout.types().get(index)));
-        };
-        ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
+    private ClusteredOrder sortRows(List<EncodedBatch> batches, SegmentScratch scratch) {
+        IntFunction<LongVector> keyReader =
+                column -> ClusterKeys.readKeys(batches, layout.columns().indexOf(column), scratch);
+        ClusteredOrder order =
+                new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()), scratch.runsByRow);
         for (int column : layout.secondaryColumns()) {
             if (EncodedBatch.countRows(batches) < MIN_SECONDARY_ORDER_ROW_COUNT
                     || order.tryOrderRuns(column, keyReader.apply(column))) {

@@ -2,6 +2,7 @@ package com.sonmar.incremental.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.batch.LongVector;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -16,16 +17,16 @@ class ClusteredOrderTest {
             .mapToLong(fraction -> (long) Math.pow(1000, fraction))
             .toArray();
     private final long[] regions = Arrays.stream(stores).map(store -> store % 8).toArray();
-    private final ClusteredOrder order = new ClusteredOrder(STORE, stores);
+    private final ClusteredOrder order = new ClusteredOrder(STORE, LongVector.of(stores), new int[stores.length + 1]);
 
     @Test
     void bothDirectoriesFindEveryRowOfAKeyAndFewOthers() {
         // One row contradicts its store's region.
         regions[7]++;
 
-        assertThat(order.tryOrderRuns(REGION, regions)).isTrue();
+        assertThat(order.tryOrderRuns(REGION, LongVector.of(regions))).isTrue();
 
-        assertThat(Arrays.stream(order.computeTargetRows()).sorted().toArray())
+        assertThat(Arrays.stream(computeTargetRows()).sorted().toArray())
                 .isEqualTo(IntStream.range(0, stores.length).toArray());
         for (long key = 0; key < 1000; key += 1 + key / 10) {
             checkLookup(order.getDirectories().getFirst(), stores, key, key + key / 100, 128);
@@ -37,14 +38,20 @@ class ClusteredOrderTest {
 
     @Test
     void independentColumnDoesNotOrderTheRuns() {
-        assertThat(order.tryOrderRuns(REGION, random.longs(stores.length, 0, 5).toArray()))
+        assertThat(order.tryOrderRuns(REGION, LongVector.of(random.longs(stores.length, 0, 5).toArray())))
                 .isFalse();
         assertThat(order.getDirectories()).hasSize(1);
     }
 
+    private int[] computeTargetRows() {
+        int[] targetRows = new int[stores.length];
+        order.computeTargetRows(targetRows);
+        return targetRows;
+    }
+
     private void checkLookup(RunDirectory directory, long[] keys, long low, long high, int maxExtraCount) {
         int[] ranges = directory.findRowRanges(new ClusterKeys(new long[] {low}, new long[] {high}));
-        int[] targetRows = order.computeTargetRows();
+        int[] targetRows = computeTargetRows();
         long[] reordered = new long[keys.length];
         IntStream.range(0, keys.length).forEach(row -> reordered[targetRows[row]] = keys[row]);
         long[] found = IntStream.range(0, ranges.length / 2)

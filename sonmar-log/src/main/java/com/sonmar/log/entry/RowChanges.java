@@ -1,5 +1,6 @@
 package com.sonmar.log.entry;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -43,14 +44,23 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
 
     /** Returns an entry's changes as {@code table} defines its rows; none if a TRUNCATE has removed them. */
     public static RowChanges decode(TableDefinition table, DataEntry entry) {
+        return decode(table, entry, ArrayPool.createAllocating());
+    }
+
+    /** Like {@link #decode(TableDefinition, DataEntry)}, in arrays of {@code pool}. */
+    public static RowChanges decode(TableDefinition table, DataEntry entry, ArrayPool pool) {
         return isTruncated(table, entry)
                 ? new RowChanges(Batch.concatenate(table.getColumnTypes(), List.of()), new int[0], null)
-                : decode(table, entry.payload());
+                : decode(table, entry.payload(), pool);
     }
 
     public static RowChanges decode(TableDefinition table, byte[] payload) {
+        return decode(table, payload, ArrayPool.createAllocating());
+    }
+
+    private static RowChanges decode(TableDefinition table, byte[] payload, ArrayPool pool) {
         EncodedChanges changes = EncodedChanges.openPayload(table, ByteSink.wrap(payload));
-        return new RowChanges(changes.rows().decodeRows(), changes.buckets(), changes.deletes());
+        return new RowChanges(changes.rows().decodeRows(pool), changes.buckets(), changes.deletes());
     }
 
     public static boolean isTruncated(TableDefinition table, DataEntry entry) {

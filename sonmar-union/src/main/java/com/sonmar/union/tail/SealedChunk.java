@@ -64,9 +64,18 @@ final class SealedChunk implements TailChunk {
         times = timeColumn == null
                 ? null
                 : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn), memory);
-        ByteSink sink = new ByteSink(2 * rowCount * columns.size());
-        sink.reserve(columnCount * DIRECTORY_ENTRY_BYTES).position(columnCount * DIRECTORY_ENTRY_BYTES);
         bucketCount = chunk.startOffsets().size();
+        data = ByteSink.borrowSink(2 * rowCount * columns.size(), sink -> {
+                    writeColumns(chunk, table, summaries, sink);
+                    return memory.allocateImmutable(sink.reserve(0).array(), sink.size());
+                })
+                .asByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static void writeColumns(OpenChunk chunk, TableDefinition table, List<LongSummary> summaries, ByteSink sink) {
+        List<Vector> columns = chunk.storedColumns().columns();
+        sink.reserve(columns.size() * DIRECTORY_ENTRY_BYTES).position(columns.size() * DIRECTORY_ENTRY_BYTES);
         VectorCodec.write(chunk.startOffsets(), VectorCodec.Layout.CANONICAL, sink);
         for (int column = 0; column < columns.size(); column++) {
             int entry = column * DIRECTORY_ENTRY_BYTES;
@@ -82,9 +91,6 @@ final class SealedChunk implements TailChunk {
                     compressesText ? VectorCodec.Layout.CANONICAL : VectorCodec.Layout.TRANSIENT,
                     sink);
         }
-        data = memory.allocateImmutable(sink.reserve(0).array(), sink.size())
-                .asByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN);
     }
 
     @Override

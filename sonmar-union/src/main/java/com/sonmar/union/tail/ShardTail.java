@@ -1,5 +1,6 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
@@ -168,7 +169,7 @@ public final class ShardTail {
         boolean isApplied = false;
         try {
             for (DataEntry entry : entries) {
-                lockedWriter.append(entry.position(), RowChanges.decode(table, entry));
+                SharedArrays.borrowPool(pool -> lockedWriter.append(entry.position(), RowChanges.decode(table, entry, pool)));
             }
             isApplied = true;
         } finally {

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,23 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     private volatile Set<Integer> ownedShards = Set.of();
 
     private record Watch(List<Long> starts, CompletableFuture<Boolean> arrival) {}
+
+    /** An entry's payload is released by its first read, so that no collection copies it. Another reader asks the log. */
+    private static final class RetainedEntry {
+        final long position;
+        final long tableId;
+        final int byteCount;
+
+        @Nullable
+        DataEntry unread;
+
+        RetainedEntry(DataEntry entry) {
+            position = entry.position();
+            tableId = entry.tableId();
+            byteCount = ENTRY_OVERHEAD_BYTES + entry.payload().length;
+            unread = entry;
+        }
+    }
 
     public SharedLogReader(LogReader log) {
         this.log = log;
@@ -127,7 +145,7 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     private final class ShardPoller {
         private final int shard;
         private final AtomicBoolean isStarted = new AtomicBoolean();
-        private final Deque<DataEntry> entries = new ArrayDeque<>();
+        private final Deque<RetainedEntry> entries = new ArrayDeque<>();
         private long start = Long.MAX_VALUE;
         private volatile long end = -1;
         private long retainedBytes;
@@ -147,10 +165,10 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         }
 
         CompletableFuture<ReadResult> readEntries(ReadRequest request) {
-            return findEntries(request).map(CompletableFuture::completedFuture).orElseGet(() -> log.read(request));
+            return takeEntries(request).map(CompletableFuture::completedFuture).orElseGet(() -> log.read(request));
         }
 
-        private synchronized Optional<ReadResult> findEntries(ReadRequest request) {
+        private synchronized Optional<ReadResult> takeEntries(ReadRequest request) {
             long position = request.fromPosition();
             if (position < start
                     || position > end
@@ -158,26 +176,32 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
                 return Optional.empty();
             }
             Long tableId = request.tableId();
-            List<DataEntry> found = new ArrayList<>();
-            for (DataEntry entry : entries.reversed()) {
-                if (entry.position() < position) {
+            List<RetainedEntry> found = new ArrayList<>();
+            List<DataEntry> unread = new ArrayList<>();
+            for (RetainedEntry entry : entries.reversed()) {
+                if (entry.position < position) {
                     break;
                 }
-                if (tableId == null || entry.tableId() == tableId) {
+                if (tableId == null || entry.tableId == tableId) {
+                    if (entry.unread == null) {
+                        return Optional.empty();
+                    }
                     found.add(entry);
+                    unread.add(entry.unread);
                 }
             }
-            return Optional.of(new ReadResult(found.reversed(), end));
+            found.forEach(entry -> entry.unread = null);
+            return Optional.of(new ReadResult(unread.reversed(), end));
         }
 
         /** The poll has reached {@code rangeEnd}. */
         synchronized long findTableEnd(long tableId, long rangeStart, long rangeEnd) {
-            for (DataEntry entry : entries.reversed()) {
-                if (entry.position() < rangeStart) {
+            for (RetainedEntry entry : entries.reversed()) {
+                if (entry.position < rangeStart) {
                     break;
                 }
-                if (entry.position() < rangeEnd && entry.tableId() == tableId) {
-                    return entry.position() + 1;
+                if (entry.position < rangeEnd && entry.tableId == tableId) {
+                    return entry.position + 1;
                 }
             }
             return Math.clamp(start, rangeStart, rangeEnd);
@@ -233,15 +257,15 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         /** Returns the future that readers of these entries wait for. */
         private synchronized CompletableFuture<Boolean> addEntries(long position, ReadResult result) {
             for (DataEntry entry : result.entries()) {
-                entries.addLast(entry);
-                retainedBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+                entries.addLast(new RetainedEntry(entry));
+                retainedBytes += entries.getLast().byteCount;
             }
             start = Math.min(start, position);
             end = result.nextPosition();
             while (retainedBytes > maxShardBytes) {
-                DataEntry oldest = entries.removeFirst();
-                retainedBytes -= ENTRY_OVERHEAD_BYTES + oldest.payload().length;
-                start = oldest.position() + 1;
+                RetainedEntry oldest = entries.removeFirst();
+                retainedBytes -= oldest.byteCount;
+                start = oldest.position + 1;
             }
             CompletableFuture<Boolean> arrival = nextArrival;
             nextArrival = new CompletableFuture<>();

@@ -91,6 +91,25 @@ class SharedLogReaderTest {
         }
     }
 
+    @Test
+    void firstReadTakesThePolledEntryAndASecondOneAsksTheLog() {
+        try (SharedLogReader shared = new SharedLogReader(new CountingLog())) {
+            log.commitParts(0, SMALL_PART);
+            startPolling(shared);
+            log.commitParts(0, OTHER_PART);
+            shared.watchTable(LARGE_TABLE_ID, List.of(1L)).join();
+            TableLogReader reader = new TableLogReader(shared, LARGE_TABLE_ID, 0);
+            List<DataEntry> entries = new ArrayList<>();
+
+            reader.readCommitted(1, result -> entries.addAll(result.entries()));
+            assertThat(largeEntryCount).hasValue(1);
+            reader.readCommitted(1, result -> entries.addAll(result.entries()));
+
+            assertThat(largeEntryCount).hasValue(2);
+            assertThat(entries).extracting(DataEntry::position).containsExactly(1L, 1L);
+        }
+    }
+
     private static void startPolling(SharedLogReader shared) {
         shared.setOwnedShards(Set.of(0));
         new TableLogReader(shared, SMALL_TABLE_ID, 0).readRange(0, 1, Long.MAX_VALUE, _ -> {});
