@@ -37,11 +37,11 @@ public final class SplitReader {
     public OpenSplit open(TableEntry table, Split split, ScanBounds bounds) {
         return switch (split) {
             case Split.Tail(LogRange range) -> {
-                TailView view = tails.getView(table, range);
+                TailView view = tails.getViewForScan(table, range);
                 yield new OpenSplit(view.getRuns(bounds), new SplitReceipt.Tail(view.getRange()));
             }
             case Split.File(ArchiveFile file, LogRange range) ->
-                openFile(table, file, range == null ? null : tails.getView(table, range), bounds);
+                openFile(table, file, range == null ? null : tails.getViewForScan(table, range), bounds);
         };
     }
 

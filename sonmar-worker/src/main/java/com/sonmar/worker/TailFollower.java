@@ -8,8 +8,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.tail.ShardTail;
 import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +29,11 @@ final class TailFollower implements Runnable {
     private final CatalogStore catalogStore;
     private final Archive archive;
     private final TailStore tails;
-    private final Duration trimDelay;
+    private final TailRetention retention;
 
     /** A segment store that still uses an older snapshot would rebuild a trimmed tail, while every refresh waits. */
     private final LongSupplier requiredStart;
 
-    /** A snapshot's coverage of the shard, and when this worker first saw it. */
-    private record Coverage(long position, long seenNanos) {}
-
-    private final Deque<Coverage> coverages = new ArrayDeque<>();
     private long lastCatchUpNanos = System.nanoTime();
 
     TailFollower(
@@ -48,7 +42,7 @@ final class TailFollower implements Runnable {
             CatalogStore catalogStore,
             Archive archive,
             TailStore tails,
-            Duration trimDelay,
+            Duration minRetention,
             LongSupplier requiredStart) {
         this.requiredStart = requiredStart;
         this.tableId = tableId;
@@ -56,7 +50,7 @@ final class TailFollower implements Runnable {
         this.catalogStore = catalogStore;
         this.archive = archive;
         this.tails = tails;
-        this.trimDelay = trimDelay;
+        retention = new TailRetention(minRetention);
     }
 
     /** Runs until the thread is interrupted. */
@@ -78,14 +72,12 @@ final class TailFollower implements Runnable {
     private boolean followLog(TableEntry table) {
         long coveredPosition = archive.loadCoverage(table).positions().get(shard);
         long now = System.nanoTime();
-        if (coverages.isEmpty() || coverages.getLast().position() != coveredPosition) {
-            coverages.addLast(new Coverage(coveredPosition, now));
-        }
+        retention.recordCoverage(coveredPosition, now);
+        tails.takeOldestScanStart(tableId, shard).ifPresent(start -> retention.recordScan(start, now));
         ShardTail tail = tails.getTail(table, shard, coveredPosition);
-        while (!coverages.isEmpty()
-                && now - coverages.getFirst().seenNanos() > trimDelay.toNanos()
-                && coverages.getFirst().position() <= requiredStart.getAsLong()) {
-            tail.trim(coverages.removeFirst().position());
+        long trimPosition = retention.findTrimPosition(now);
+        if (trimPosition > tail.getView().getStartPosition()) {
+            tail.trim(Math.min(trimPosition, requiredStart.getAsLong()));
         }
         long earlierEnd = tail.getView().getEndPosition();
         boolean hasChanges = tail.readCommitted();

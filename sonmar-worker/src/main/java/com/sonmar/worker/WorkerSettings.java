@@ -9,7 +9,7 @@ public final class WorkerSettings {
     public static final Setting<Duration> TAIL_RETENTION = Setting.ofDuration(
             "worker.tail-retention",
             "15s",
-            "How long a worker keeps a tail in memory after the archive has taken it over. An older cut rereads the log.");
+            "How long a worker keeps a tail in memory after the archive has taken it over; up to 8 times as long while scans arrive that late. An older cut rereads the log.");
 
     public static final Setting<Integer> MAX_LONG_SCANS = Setting.ofInteger(
             "worker.max-long-scans",

@@ -70,7 +70,9 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     }
 
     Segment writeSegment(List<WeightedBatch> weightedBatches, boolean isRemoval) {
-        int rowCount = weightedBatches.stream().mapToInt(batch -> batch.rows().rowCount()).sum();
+        int rowCount = weightedBatches.stream()
+                .mapToInt(batch -> batch.rows().rowCount())
+                .sum();
         return SegmentScratch.borrowScratch(
                 rowCount,
                 scratch -> ByteSink.borrowSink(
@@ -79,7 +81,11 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     }
 
     private Segment encodeSegment(
-            List<WeightedBatch> weightedBatches, int rowCount, boolean isRemoval, SegmentScratch scratch, ByteSink sink) {
+            List<WeightedBatch> weightedBatches,
+            int rowCount,
+            boolean isRemoval,
+            SegmentScratch scratch,
+            ByteSink sink) {
         List<EncodedBatch> batches =
                 weightedBatches.stream().map(WeightedBatch::rows).toList();
         ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, scratch);

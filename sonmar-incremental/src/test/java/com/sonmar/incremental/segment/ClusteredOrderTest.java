@@ -38,7 +38,8 @@ class ClusteredOrderTest {
 
     @Test
     void independentColumnDoesNotOrderTheRuns() {
-        assertThat(order.tryOrderRuns(REGION, LongVector.of(random.longs(stores.length, 0, 5).toArray())))
+        assertThat(order.tryOrderRuns(
+                        REGION, LongVector.of(random.longs(stores.length, 0, 5).toArray())))
                 .isFalse();
         assertThat(order.getDirectories()).hasSize(1);
     }

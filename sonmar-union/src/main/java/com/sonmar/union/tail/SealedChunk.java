@@ -73,7 +73,8 @@ final class SealedChunk implements TailChunk {
                 .order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private static void writeColumns(OpenChunk chunk, TableDefinition table, List<LongSummary> summaries, ByteSink sink) {
+    private static void writeColumns(
+            OpenChunk chunk, TableDefinition table, List<LongSummary> summaries, ByteSink sink) {
         List<Vector> columns = chunk.storedColumns().columns();
         sink.reserve(columns.size() * DIRECTORY_ENTRY_BYTES).position(columns.size() * DIRECTORY_ENTRY_BYTES);
         VectorCodec.write(chunk.startOffsets(), VectorCodec.Layout.CANONICAL, sink);

@@ -169,7 +169,8 @@ public final class ShardTail {
         boolean isApplied = false;
         try {
             for (DataEntry entry : entries) {
-                SharedArrays.borrowPool(pool -> lockedWriter.append(entry.position(), RowChanges.decode(table, entry, pool)));
+                SharedArrays.borrowPool(
+                        pool -> lockedWriter.append(entry.position(), RowChanges.decode(table, entry, pool)));
             }
             isApplied = true;
         } finally {

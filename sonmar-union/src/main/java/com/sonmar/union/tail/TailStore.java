@@ -14,6 +14,7 @@ import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.stream.Stream;
@@ -38,6 +39,8 @@ public final class TailStore {
 
     private final ConcurrentMap<Long, Long> lastQueryNanosByTable = new ConcurrentHashMap<>();
 
+    private final ConcurrentMap<TableShard, Long> oldestScanStarts = new ConcurrentHashMap<>();
+
     public TailStore(LogReader log, Archive archive, SpillableMemory memory) {
         this.log = log;
         this.archive = archive;
@@ -50,6 +53,8 @@ public final class TailStore {
 
     /** A tail holds rows as one definition of its table describes them. */
     private record Key(TableDefinition table, int shard) {}
+
+    private record TableShard(long tableId, int shard) {}
 
     private static final class Entry {
         private final ShardTail tail;
@@ -72,6 +77,17 @@ public final class TailStore {
                 return view.narrow(range);
             }
         }
+    }
+
+    /** Like {@link #getView}, and counts for {@link #takeOldestScanStart}. */
+    public TailView getViewForScan(TableEntry table, LogRange range) {
+        oldestScanStarts.merge(new TableShard(table.definition().id(), range.shard()), range.start(), Math::min);
+        return getView(table, range);
+    }
+
+    /** Returns the lowest position from which a scan has read the tail since the previous call. */
+    public Optional<Long> takeOldestScanStart(long tableId, int shard) {
+        return Optional.ofNullable(oldestScanStarts.remove(new TableShard(tableId, shard)));
     }
 
     /**
@@ -129,6 +145,7 @@ public final class TailStore {
     public void evictIdleTails(Duration idleTimeout) {
         long now = System.nanoTime();
         lastQueryNanosByTable.values().removeIf(queryNanos -> now - queryNanos >= idleTimeout.toNanos());
+        oldestScanStarts.keySet().removeIf(key -> !isQueried(key.tableId));
         for (Key key : entriesByKey.keySet()) {
             entriesByKey.computeIfPresent(key, (_, entries) -> {
                 List<Entry> retained = entries.stream()
