@@ -90,7 +90,7 @@ final class IcebergSchemas {
                 }
                 yield type.getRepresentation() == Representation.LONG ? Types.LongType.get() : Types.StringType.get();
             }
-            case TEXT, VARCHAR, JSONB -> Types.StringType.get();
+            case TEXT, VARCHAR, JSONB, INTERVAL, ARRAY -> Types.StringType.get();
             case BYTEA -> Types.BinaryType.get();
             case UUID -> Types.UUIDType.get();
             case DATE -> Types.DateType.get();

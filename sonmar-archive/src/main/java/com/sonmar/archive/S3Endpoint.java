@@ -59,7 +59,7 @@ final class S3Endpoint implements AutoCloseable {
 
     private final String bucket;
     private final String region;
-    private final AwsBasicCredentials credentials;
+    private final S3Credentials credentials;
     private final SdkHttpRequest rootRequest;
     private final SdkHttpClient httpClient;
     private final S3Client client;
@@ -73,15 +73,14 @@ final class S3Endpoint implements AutoCloseable {
     S3Endpoint(URI endpoint, int connectionCount, Settings settings) {
         bucket = settings.get(ArchiveSettings.BUCKET);
         region = settings.get(ArchiveSettings.REGION);
-        credentials = AwsBasicCredentials.create(
-                settings.get(ArchiveSettings.ACCESS_KEY), settings.get(ArchiveSettings.SECRET_KEY));
+        
         rootRequest =
                 SdkHttpRequest.builder().uri(endpoint).method(SdkHttpMethod.GET).build();
-        httpClient = createHttpClient(connectionCount, settings);
+        httpClient = createHttpClient(connectionCount, settings); credentials = new S3Credentials(settings, httpClient);
         client = S3Client.builder()
                 .endpointOverride(endpoint)
                 .region(Region.of(region))
-                .credentialsProvider(StaticCredentialsProvider.create(credentials))
+                .credentialsProvider(credentials::resolveCredentials)
                 .defaultsMode(DefaultsMode.STANDARD)
                 .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -127,7 +126,7 @@ final class S3Endpoint implements AutoCloseable {
         if (range != null) {
             request.putHeader("Range", range);
         }
-        SignedRequest signed = SIGNER.sign(signing -> signing.identity(credentials)
+        SignedRequest signed = SIGNER.sign(signing -> signing.identity(credentials.resolveCredentials())
                 .request(request.build())
                 .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                 .putProperty(AwsV4HttpSigner.REGION_NAME, region)
@@ -166,7 +165,7 @@ final class S3Endpoint implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
+        client.close(); credentials.close();
         httpClient.close();
     }
 

@@ -196,7 +196,7 @@ final class MessageWriter {
 
     /** Writes CopyInResponse or CopyOutResponse for a text format. */
     void writeCopyResponse(char type, CopyOptions.Format format, int columnCount) {
-        int formatCode = format == CopyOptions.Format.BINARY ? 1 : 0;
+        int formatCode = format == CopyOptions.Format.BINARY || format == CopyOptions.Format.PARQUET ? 1 : 0;
         startMessage(type).writeByte(formatCode);
         buffer.writeShort(columnCount);
         for (int column = 0; column < columnCount; column++) {

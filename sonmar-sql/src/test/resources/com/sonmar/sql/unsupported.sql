@@ -8,9 +8,9 @@ SELECT events FROM events
 SELECT * FROM pg_catalog.pg_class
 UPDATE orders SET order_id = order_id + 10
 INSERT INTO orders VALUES (1, 1) RETURNING (SELECT 1)
-CREATE TABLE t (a numeric)
+CREATE TABLE t (a numeric(39))
 CREATE TABLE t (a numeric(39, 2))
-CREATE TABLE t (a interval)
+CREATE TABLE t (a interval[])
 CREATE TABLE t (a serial)
 CREATE TABLE t (a integer CHECK (a > 0))
 CREATE TABLE t (a integer UNIQUE)

@@ -81,6 +81,13 @@ public final class ParquetFileWriter {
         rowCount += groupRowCount;
     }
 
+    /** Removes and returns the bytes written so far, which {@link #finishFile} then omits. */
+    public byte[] takeBytes() {
+        byte[] bytes = Bytes.concat(fileParts.toArray(byte[][]::new));
+        fileParts.clear();
+        return bytes;
+    }
+
     /** Returns each column's statistics over the rows written so far. */
     public List<ColumnStatistics> getStatistics() {
         return List.copyOf(statistics);
@@ -106,8 +113,7 @@ public final class ParquetFileWriter {
         writeInt(Checksums.computeCrc32c(footerBytes, 0, footerBytes.length));
         writeBytes(footerBytes);
         writeInt(footer.size());
-        writeBytes(ParquetFooter.MAGIC);
-        return Bytes.concat(fileParts.toArray(byte[][]::new));
+        writeBytes(ParquetFooter.MAGIC); return takeBytes();
     }
 
     private void writeInt(int value) {

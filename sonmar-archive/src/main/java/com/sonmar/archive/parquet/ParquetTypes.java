@@ -1,5 +1,11 @@
 package com.sonmar.archive.parquet;
 
+import java.util.List;
+import com.google.common.base.CharMatcher;
+import com.sonmar.functions.format.TextFormat;
+import com.google.common.base.Splitter;
+import com.sonmar.common.type.Interval;
+
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.LongVector;
@@ -42,6 +48,8 @@ public final class ParquetTypes {
     private static final int MAX_INT32_PRECISION = 9;
     private static final int MAX_DECIMAL_PRECISION = 38;
     private static final int UUID_BYTES = 16;
+    private static final int MICROS_SCALE = 6;
+    private static final Splitter INTERVAL_SPLITTER = Splitter.on(CharMatcher.anyOf("PMDTS")).omitEmptyStrings();
 
     private ParquetTypes() {}
 
@@ -63,11 +71,11 @@ public final class ParquetTypes {
         return switch (type.kind()) {
             case BOOLEAN -> element.setType(Type.BOOLEAN);
             case SMALLINT, INTEGER -> element.setType(Type.INT32);
-            case BIGINT -> element.setType(Type.INT64);
+            case BIGINT, OID -> element.setType(Type.INT64);
             case REAL -> element.setType(Type.FLOAT);
             case DOUBLE -> element.setType(Type.DOUBLE);
             case NUMERIC -> setNumericType(element, type);
-            case TEXT, VARCHAR, JSONB -> setStringType(element);
+            case TEXT, VARCHAR, JSON, JSONB, INTERVAL, ARRAY -> setStringType(element);
             case BYTEA -> element.setType(Type.BYTE_ARRAY);
             case UUID ->
                 element.setType(Type.FIXED_LEN_BYTE_ARRAY)
@@ -112,17 +120,31 @@ public final class ParquetTypes {
     }
 
     static Vector toPhysical(DataType type, Vector vector) {
-        if (!(vector instanceof ObjectVector numbers)) {
+        if (!(vector instanceof ObjectVector objects)) {
             return vector;
         }
-        VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
+        TextFormat arrayFormat = new TextFormat("UTC");
+VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
         for (int row = 0; row < vector.size(); row++) {
-            builder.appendObject(
-                    numbers.getObject(row) instanceof BigDecimal number
-                            ? new ByteString(encodeNumeric(type, number))
-                            : null);
+            builder.appendObject(switch (objects.getObject(row)) {
+                case null -> null;
+                case BigDecimal number -> new ByteString(encodeNumeric(type, number));
+                case Interval interval -> ByteString.ofUtf8(formatInterval(interval));
+                default -> ByteString.ofUtf8(arrayFormat.format(type, objects, row));
+            });
         }
         return builder.build();
+    }
+
+    /** ISO 8601 with the three independent fields of an interval, each of which has its own sign. */
+    private static String formatInterval(Interval interval) {
+        return "P" + interval.months() + "M" + interval.days() + "DT"
+                + BigDecimal.valueOf(interval.micros(), MICROS_SCALE).stripTrailingZeros().toPlainString() + "S";
+    }
+
+    private static Interval parseInterval(String text) {
+        List<String> fields = INTERVAL_SPLITTER.splitToList(text);
+        return new Interval(Integer.parseInt(fields.get(0)), Integer.parseInt(fields.get(1)), new BigDecimal(fields.get(2)).movePointRight(MICROS_SCALE).longValueExact());
     }
 
     private static byte[] encodeNumeric(DataType type, BigDecimal number) {
@@ -144,13 +166,18 @@ public final class ParquetTypes {
         if (vector instanceof LongVector unscaled) {
             return unscaled.toWideNumeric(type.scale());
         }
-        VectorBuilder builder = new VectorBuilder(type, vector.size());
+        TextFormat arrayFormat = new TextFormat("UTC");
+VectorBuilder builder = new VectorBuilder(type, vector.size());
         for (int row = 0; row < vector.size(); row++) {
             if (vector.getObject(row) instanceof ByteString encoded) {
-                builder.appendObject(
+                switch (type.kind()) {
+                    case ARRAY -> arrayFormat.parse(type, encoded.bytes(), 0, encoded.bytes().length, builder);
+                    case INTERVAL -> builder.appendObject(parseInterval(encoded.toString()));
+                    default -> builder.appendObject(
                         isDecimal(type)
                                 ? new BigDecimal(new BigInteger(encoded.bytes()), type.scale())
                                 : new BigDecimal(encoded.toString()));
+                }
             } else {
                 builder.appendNull();
             }

@@ -19,9 +19,9 @@ public record CopyOptions(Format format, Header header, byte delimiter, String n
 
     public enum Format {
         TEXT,
-        CSV,
-        BINARY
-    }
+        CSV, BINARY,
+/** Only for COPY TO. */
+PARQUET }
 
     /** Whether the first line holds column names, and whether COPY FROM checks them. */
     public enum Header {
@@ -57,6 +57,9 @@ public record CopyOptions(Format format, Header header, byte delimiter, String n
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "COPY encoding \"%s\" is not supported; use UTF8", encoding);
         }
+        if (format == Format.PARQUET && values.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.toException("cannot specify another option with FORMAT parquet");
+        }
         if (format == Format.BINARY && (values.containsKey("delimiter") || values.containsKey("null"))) {
             throw SqlState.SYNTAX_ERROR.toException("cannot specify DELIMITER or NULL in BINARY mode");
         }
@@ -90,7 +93,7 @@ public record CopyOptions(Format format, Header header, byte delimiter, String n
         return switch (name.toLowerCase(Locale.ROOT)) {
             case "text" -> Format.TEXT;
             case "csv" -> Format.CSV;
-            case "binary" -> Format.BINARY;
+            case "binary" -> Format.BINARY; case "parquet" -> Format.PARQUET;
             default -> throw SqlState.INVALID_PARAMETER_VALUE.toException("COPY format \"%s\" not recognized", name);
         };
     }

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class TypeOids {
     public static final DataType NAME = DataType.ofCatalogString(19, 63);
     public static final DataType CHAR = DataType.ofCatalogString(18, 1);
-    public static final int MODIFIER_OFFSET = 4;
+    /** The name of a function, or "-" for none. */
+    public static final DataType REGPROC = DataType.ofCatalogString(24, 0);
+
+public static final int MODIFIER_OFFSET = 4;
 
     private static final int VARIABLE_LENGTH = -1;
 
@@ -68,6 +71,9 @@ public final class TypeOids {
 
     /** Returns {@code atttypmod}. */
     public static int getTypeModifier(DataType type) {
+        if (type.elementType() instanceof DataType elementType) {
+            return getTypeModifier(elementType);
+        }
         if (type.precision() == 0 || isCatalogString(type)) {
             return -1;
         }

@@ -53,14 +53,14 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
         return streamRelations().filter(relation -> !relation.isTable());
     }
 
-    /** Returns null for a system table. */
+    /** Returns null for a system table. pg_dump removes the last character, which is a semicolon. */
     @Nullable
     String formatViewDefinition(CatalogRelation relation) {
         return relation.view() == null
                 ? null
                 : ViewDefinition.formatQuery(
                         relation.view(),
-                        new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null));
+                        new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null)) + ";";
     }
 
     Stream<Account> streamUsers() {

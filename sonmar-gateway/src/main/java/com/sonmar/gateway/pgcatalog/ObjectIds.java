@@ -19,6 +19,13 @@ final class ObjectIds {
     static final long DEFAULT_COLLATION = 100;
     static final long DEFAULT_TABLESPACE = 1663;
     static final long PG_CLASS = 1259;
+    static final long PG_NAMESPACE = 2615;
+    static final long PG_REWRITE = 2618;
+    static final long PG_EXTENSION = 3079;
+
+    /** Below the first user object, so that pg_dump takes it for built in. */
+    static final long SYSTEM_EXTENSION = 11_997;
+
     static final Map<String, Long> SCHEMAS =
             ImmutableMap.of("pg_catalog", 11L, "public", 2200L, "information_schema", 11_998L, "sonmar", 11_999L);
 
@@ -38,7 +45,7 @@ final class ObjectIds {
             "pg_index",
             2610L,
             "pg_namespace",
-            2615L);
+            PG_NAMESPACE, "pg_rewrite", PG_REWRITE, "pg_extension", PG_EXTENSION);
     private static final long FIRST_SYSTEM_TABLE = 12_000;
     private static final long FIRST_USER_OBJECT = 16_384;
 
@@ -56,7 +63,7 @@ final class ObjectIds {
         return CATALOGS.getOrDefault(name, FIRST_SYSTEM_TABLE + index);
     }
 
-    /** Returns the OID of a table or view. The next one is that of its primary key. */
+    /** Returns the OID of a table or view. The next one is that of a table's primary key, or of a view's rule. */
     static long forRelation(long id) {
         return FIRST_USER_OBJECT + 2 * id;
     }

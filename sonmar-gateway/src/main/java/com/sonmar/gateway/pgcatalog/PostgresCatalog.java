@@ -1,5 +1,7 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.functions.format.TypeOids;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
@@ -62,7 +64,7 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             return rows;
         });
         typesByColumn.forEach((columnName, type) -> {
-            Column column = new Column(0, columnName, SqlParser.parseType(type), true);
+            Column column = new Column(0, columnName, type.equals("regproc") ? TypeOids.REGPROC : SqlParser.parseType(type), true);
             table.addColumn(columnName, column.type(), row -> row.getValue(column));
         });
         systemTables.register(table);
@@ -82,6 +84,9 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             case "pg_stat_user_tables" -> RelationRows.listTableStatistics(snapshot);
             case "pg_tables" -> RelationRows.listTables(snapshot);
             case "pg_views" -> RelationRows.listViews(snapshot);
+            case "pg_depend" -> DependencyRows.listDependencies(snapshot);
+            case "pg_extension" -> DependencyRows.listExtensions();
+            case "pg_rewrite" -> DependencyRows.listRules(snapshot);
             case "pg_type" -> TypeRows.listTypes();
             case "pg_am" -> ServerRows.listAccessMethods();
             case "pg_collation" -> ServerRows.listCollations();
@@ -105,7 +110,7 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             case "key_column_usage" -> InformationSchemaRows.listKeyColumns(snapshot);
             case "schemata" -> InformationSchemaRows.listSchemas(snapshot);
             case "table_constraints" -> InformationSchemaRows.listConstraints(snapshot);
-            case "table_privileges" -> InformationSchemaRows.listPrivileges(snapshot);
+            case "table_privileges", "role_table_grants" -> InformationSchemaRows.listPrivileges(snapshot);
             case "tables" -> InformationSchemaRows.listTables(snapshot);
             case "views" -> InformationSchemaRows.listViews(snapshot);
             default -> Stream.empty();

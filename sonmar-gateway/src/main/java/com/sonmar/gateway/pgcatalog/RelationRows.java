@@ -53,7 +53,7 @@ final class RelationRows {
                                         "reloptions",
                                         relation.table() == null
                                                 ? findViewOptions(relation.access())
-                                                : listOptions(relation.table().definition()))),
+                                                : findOptions(relation.table().definition()))),
                 snapshot.streamKeyedTables()
                         .map(table -> createClass(
                                         table,
@@ -237,9 +237,13 @@ final class RelationRows {
                         .toList();
     }
 
-    private static List<String> listOptions(TableDefinition table) {
-        List<String> options = new ArrayList<>(List.of("buckets=" + table.bucketCount()));
-        if (!table.bucketKey().isEmpty()) {
+    /** Omits the defaults, so that PostgreSQL can restore the dump of a table without options. */
+    private static @Nullable List<String> findOptions(TableDefinition table) {
+        List<String> options = new ArrayList<>();
+        if (table.bucketCount() != TableDefinition.DEFAULT_BUCKET_COUNT) {
+            options.add("buckets=" + table.bucketCount());
+        }
+        if (!table.bucketKey().equals(table.primaryKey())) {
             options.add(table.bucketKey().stream()
                     .map(index -> table.columns().get(index).name())
                     .collect(Collectors.joining(",", "bucket_key=", "")));
@@ -252,6 +256,6 @@ final class RelationRows {
                 .ifPresent(index -> values.put(
                         TableOption.VERSION_COLUMN, table.columns().get(index).name()));
         values.forEach((option, value) -> options.add(option.name().toLowerCase(Locale.ROOT) + "=" + value));
-        return options;
+        return options.isEmpty() ? null : options;
     }
 }

@@ -39,6 +39,9 @@ final class CopyWriter {
 
     /** Sends every row of {@code batches} and returns their count. */
     long copyRows(BatchStream batches, Client client) {
+        if (options.format() == CopyOptions.Format.PARQUET) {
+            return new ParquetCopyWriter(columns).copyRows(batches, client);
+        }
         Client.CopyOutput output = client.startCopyOut(options.format(), columns.size());
         if (options.isBinary()) {
             // Some clients expect the header, with no flags and no extension, in the first row's message.

@@ -83,7 +83,7 @@ public final class SystemTable<T> {
             case REAL, DOUBLE -> ((Number) value).doubleValue();
             case TIMESTAMPTZ -> ChronoUnit.MICROS.between(Instant.EPOCH, (Instant) value);
             case INTERVAL -> new Interval(0, 0, TimeUnit.MICROSECONDS.convert((Duration) value));
-            case TEXT -> ByteString.ofUtf8(value.toString());
+            case TEXT, VARCHAR -> ByteString.ofUtf8(value.toString());
             case ARRAY ->
                 ((Collection<?>) value)
                         .stream()

@@ -1,5 +1,8 @@
 package com.sonmar.ingest.format;
 
+import java.util.Set;
+import java.util.StringJoiner;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one JSON object for each row, alone or in arrays. Numbers are parsed from their text, never through a double. */
 final class JsonLinesReader implements RowReader {
+    private static final Set<TypeKind> DATE_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
             // Lets the error for NaN name its column.
@@ -145,6 +150,9 @@ final class JsonLinesReader implements RowReader {
         } else if (type.kind() == TypeKind.JSONB) {
             byte[] document = token == JsonToken.VALUE_EMBEDDED_OBJECT ? parser.getBinaryValue() : copyDocument(field);
             assembler.appendText(field, document, 0, document.length);
+        } else if (token == JsonToken.START_ARRAY && type.elementType() instanceof DataType elementType) {
+            byte[] literal = readArrayLiteral(field, elementType).getBytes(StandardCharsets.UTF_8);
+            assembler.appendText(field, literal, 0, literal.length);
         } else if (!isAccepted(type.kind(), token)) {
             throw assembler.toValueError(
                     SqlState.INVALID_TEXT_REPRESENTATION,
@@ -158,6 +166,23 @@ final class JsonLinesReader implements RowReader {
             }
             assembler.appendUnambiguousText(field, valueBytes, 0, length);
         }
+    }
+
+    /** Converts the rest of a JSON array to PostgreSQL's syntax. */
+    private String readArrayLiteral(int field, DataType elementType) throws IOException {
+        StringJoiner literal = new StringJoiner(",", "{", "}");
+        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
+            checkFinite(field, token);
+            String text = parser.getText();
+            if (token == JsonToken.VALUE_NULL) {
+                literal.add("NULL");
+            } else if (isAccepted(elementType.kind(), token) && (!DATE_KINDS.contains(elementType.kind()) || ISO_DATE.matcher(text).lookingAt())) {
+                literal.add('"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+            } else {
+                throw assembler.toValueError(SqlState.INVALID_TEXT_REPRESENTATION, field, text, "this JSON " + describeToken(token) + " is not a valid element of type " + elementType);
+            }
+        }
+        return literal.toString();
     }
 
     /** A bare NaN may mean a missing value, as it does from pandas, or the floating-point value. */

@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.functions.format.CopyOptions;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -48,7 +50,7 @@ final class BindContext {
             @Nullable String literalTimeZone) {
         namedRelations = new NamedRelations(tables);
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
-        createsTable = statement.syntax() instanceof StatementNode.CreateTableAsNode;
+        createsTable = statement.syntax() instanceof StatementNode.CreateTableAsNode || (statement.syntax() instanceof StatementNode.CopyToNode copy && CopyOptionsBinder.bind(copy.options()).format() == CopyOptions.Format.PARQUET);
         hasShape = statement.shape() != null && literalTimeZone == null;
 
         hintedUnions = new HintedUnions(statement.impliedHintRanges(), namedRelations);
@@ -64,7 +66,7 @@ final class BindContext {
         return hintedUnions;
     }
 
-    /** Returns whether the statement is a CREATE TABLE AS. */
+    /** Returns whether the statement is a CREATE TABLE AS, or a COPY TO that writes a Parquet file. */
     boolean createsTable() {
         return createsTable;
     }

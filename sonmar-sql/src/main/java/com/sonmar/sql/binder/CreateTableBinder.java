@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import java.util.Objects;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -43,16 +45,13 @@ final class CreateTableBinder {
     private static final String OPERATION_FIELD = "_op";
 
     private static final Set<TypeKind> QUERY_ONLY_KINDS = Set.of(
-            TypeKind.INTERVAL,
-            TypeKind.TIME,
-            TypeKind.ARRAY,
             TypeKind.JSON,
             TypeKind.OID,
             TypeKind.REGCLASS,
             TypeKind.REGTYPE,
             TypeKind.REGNAMESPACE,
             TypeKind.REGROLE);
-    private static final Set<TypeKind> INEXACT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB);
+    private static final Set<TypeKind> INEXACT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB, TypeKind.INTERVAL, TypeKind.ARRAY);
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     private final CreateTableNode node;
@@ -66,33 +65,41 @@ final class CreateTableBinder {
      * A {@code numeric} whose type comes from neither a source column nor a cast, such as a sum, gets the largest
      * precision and the scale of its expression. Iceberg needs both.
      */
+    static BoundStatement.Query deriveNumericTypes(BoundStatement.Query query) {
+        List<Integer> scales = NumericScales.deriveScales(query.plan());
+        List<Expression> inputs = Plans.getColumns(query.plan());
+        List<BoundStatement.OutputColumn> columns = new ArrayList<>();
+        List<Expression> values = new ArrayList<>();
+        for (int index = 0; index < query.columns().size(); index++) {
+            BoundStatement.OutputColumn output = query.columns().get(index);
+            DataType type = output.type().kind() == TypeKind.NUMERIC && !hasDeclaredType(query.plan(), index)
+                    ? createDerivedType(scales.get(index))
+                    : output.type();
+            columns.add(new BoundStatement.OutputColumn(output.name(), type));
+            values.add(Expressions.cast(inputs.get(index), type));
+        }
+        return new BoundStatement.Query(new PlanNode.Project(query.plan(), values), columns, query.parameters(), query.cutHint());
+    }
+
     static BoundStatement.CreateTable bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
         if (node.columnNames().size() > query.columns().size()) {
             throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
         }
-        List<Integer> scales = NumericScales.deriveScales(query.plan());
-        List<DataType> planTypes = query.plan().getOutputTypes();
+        BoundStatement.Query stored = deriveNumericTypes(query);
         List<ColumnDefinition> columns = new ArrayList<>();
-        List<Expression> values = new ArrayList<>();
         for (int index = 0; index < query.columns().size(); index++) {
-            BoundStatement.OutputColumn output = query.columns().get(index);
+            BoundStatement.OutputColumn output = stored.columns().get(index);
             Identifier name = index < node.columnNames().size()
                     ? node.columnNames().get(index)
                     : new Identifier(0, output.name());
-            DataType type = output.type().kind() == TypeKind.NUMERIC && !hasDeclaredType(query.plan(), index)
-                    ? createDerivedType(scales.get(index))
-                    : output.type();
-            if (!type.equals(DataType.NUMERIC)) {
-                checkColumnType(name, type);
-            }
-            columns.add(new ColumnDefinition(name, type, false));
-            values.add(Expressions.cast(new Expression.ColumnReference(index, planTypes.get(index)), type));
+            checkColumnType(name, output.type());
+            columns.add(new ColumnDefinition(name, output.type(), false));
         }
         TableDefinition table = new CreateTableBinder(
                         new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options()))
                 .defineTable();
         PlanNode rows = node.withData()
-                ? new PlanNode.Project(query.plan(), values)
+                ? stored.plan()
                 : new PlanNode.Values(table.getColumnTypes(), List.of());
         return new BoundStatement.CreateTable(
                 table,
@@ -274,11 +281,13 @@ final class CreateTableBinder {
     }
 
     static void checkColumnType(Identifier name, DataType type) {
-        if (QUERY_ONLY_KINDS.contains(type.kind()) || TypeOids.isCatalogString(type)) {
+        DataType scalarType = Objects.requireNonNullElse(type.elementType(), type);
+        boolean isStorableArray = type.getLowerBound() == 1 && scalarType.kind() != TypeKind.INTERVAL && scalarType.kind() != TypeKind.JSONB;
+        if (QUERY_ONLY_KINDS.contains(scalarType.kind()) || TypeOids.isCatalogString(scalarType) || (type.kind() == TypeKind.ARRAY && !isStorableArray)) {
             throw SqlException.forUnsupported(
                     name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
         }
-        if (type.kind() == TypeKind.NUMERIC && (type.precision() == 0 || type.precision() > MAX_NUMERIC_PRECISION)) {
+        if (type.kind() == TypeKind.NUMERIC && type.precision() > MAX_NUMERIC_PRECISION) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     name.offset(),

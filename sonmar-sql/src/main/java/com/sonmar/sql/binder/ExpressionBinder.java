@@ -1,5 +1,9 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.sql.syntax.FromItem;
+import com.sonmar.functions.format.TypeOids;
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
@@ -166,6 +170,11 @@ final class ExpressionBinder {
             context.getNamedRelations().recordUse(uses -> uses.addColumn(column, scope, field));
             return field.value();
         }
+        if (column.name().equals("tableoid") && findCatalogTable(column.qualifier()) instanceof Scope.Table table) {
+            return context.getSqlFunctions().inlineCall("catalog.tableoid", List.of(
+                    new Expression.Constant(Value.ofText(requireNonNull(table.reference()).name())),
+                    new Expression.IsNull(table.fields().getFirst().value())));
+        }
         String qualifier = column.qualifier();
         String name = qualifier == null ? "\"" + column.name() + "\"" : qualifier + "." + column.name();
         boolean isTableKnown = qualifier != null && scope.findTable(qualifier) != null;
@@ -258,8 +267,17 @@ final class ExpressionBinder {
         return coercions.createCall("array", elements);
     }
 
+    /** Returns the table of pg_catalog that has {@code qualifier}, or that is the only table. */
+    private Scope.@Nullable Table findCatalogTable(@Nullable String qualifier) {
+        Scope.Table table = qualifier != null ? scope.findTable(qualifier) : scope.tables().size() == 1 ? scope.tables().getFirst() : null;
+        return table != null && table.reference() instanceof FromItem.TableReference reference && reference.name().startsWith("pg_") && context.getNamedRelations().isSystemTable(reference) ? table : null;
+    }
+
     private Expression bindSubscript(Subscript subscript) {
         Expression array = bind(subscript.operand());
+        if (array.type().equals(TypeOids.NAME)) {
+            return context.getSqlFunctions().inlineCall("catalog.name_character", List.of(array, bind(subscript.index())));
+        }
         if (array.type().kind() == TypeKind.JSONB) {
             return coercions.createCall(
                     "#>",

@@ -218,7 +218,7 @@ final class NamedRelations {
         return source == null && name.isPublicOrUnqualified() ? sources.get(name.name()) : source;
     }
 
-    private boolean isSystemTable(TableReference reference) {
+    boolean isSystemTable(TableReference reference) {
         return tables.findSystemTable(toSystemName(reference)).isPresent();
     }
 

@@ -1,5 +1,10 @@
 package com.sonmar.sql.binder;
 
+import java.util.Set;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.functions.format.CopyOptions;
+import java.util.HashSet;
+
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
@@ -93,7 +98,7 @@ public final class StatementBinder {
             case StatementNode.MergeNode merge -> new MergeBinder(context, merge).bindMerge();
             case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
             case CopyToNode copy ->
-                new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
+                bindCopyTo(copy);
             case CreateTableNode create ->
                 resolveNewName(new BoundStatement.CreateTable(
                         new CreateTableBinder(create).bind(), create.ifNotExists(), null, create.defaults()));
@@ -124,6 +129,22 @@ public final class StatementBinder {
                 throw new IllegalArgumentException(
                         "not a write: " + write.getClass().getSimpleName());
         };
+    }
+
+    private BoundStatement bindCopyTo(CopyToNode copy) {
+        BoundStatement.Query query = bindQuery(copy.query());
+        CopyOptions options = CopyOptionsBinder.bind(copy.options());
+        if (options.format() != CopyOptions.Format.PARQUET) {
+            return new BoundStatement.CopyTo(query, options);
+        }
+        CreateTableBinder.checkColumnCount(query.columns().size());
+        Set<String> names = new HashSet<>();
+        for (OutputColumn column : query.columns()) {
+            if (!names.add(column.name())) {
+                throw CreateTableBinder.createDuplicateColumnError(new Identifier(0, column.name()));
+            }
+        }
+        return new BoundStatement.CopyTo(CreateTableBinder.deriveNumericTypes(query), options);
     }
 
     private BoundStatement resolveNewName(BoundStatement.CreateTable create) {

@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.functions.format.CopyOptions;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
@@ -76,7 +78,11 @@ final class WriteBinder {
                     "a COPY that omits column \""
                             + table.columns().get(defaultedColumns.getFirst()).name() + "\", which has a default,");
         }
-        return new BoundStatement.CopyFrom(table, columns, CopyOptionsBinder.bind(copy.options()));
+        CopyOptions options = CopyOptionsBinder.bind(copy.options());
+        if (options.format() == CopyOptions.Format.PARQUET) {
+            throw SqlException.forUnsupported(reference.offset(), "COPY FROM in Parquet (use sonmar import)");
+        }
+        return new BoundStatement.CopyFrom(table, columns, options);
     }
 
     BoundStatement bindInsert(InsertNode insert, ReturningBinder returning) {

@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 final class CommandParser {
     private static final Set<String> FIRST_KEYWORDS = Keywords.toSet(
             "set reset show begin start commit end rollback abort deallocate discard savepoint release unlisten"
-                    + " analyze analyse vacuum");
+                    + " analyze analyse vacuum lock");
 
     private final TokenStream tokens;
 
@@ -62,7 +62,7 @@ final class CommandParser {
                 yield new Command.NoOperation("UNLISTEN");
             }
             case "analyze", "analyse" -> parseMaintenance("ANALYZE");
-            case "vacuum" -> parseMaintenance("VACUUM");
+            case "vacuum" -> parseMaintenance("VACUUM"); case "lock" -> parseLock();
             case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(
@@ -82,6 +82,20 @@ final class CommandParser {
             } while (tokens.accept(","));
         }
         return new Command.NoOperation(tag);
+    }
+
+    /** ACCESS SHARE only keeps a table readable, which the cut of a REPEATABLE READ transaction does. pg_dump requests it. */
+    private Command parseLock() {
+        tokens.accept("table");
+        do {
+            tokens.accept("only");
+            new QueryParser(tokens, new ShapeBuilder()).parseTableName();
+        } while (tokens.accept(","));
+        if (!tokens.acceptSequence("in", "access", "share", "mode")) {
+            throw tokens.createUnsupportedError("LOCK in another mode than ACCESS SHARE");
+        }
+        tokens.accept("nowait");
+        return new Command.NoOperation("LOCK TABLE");
     }
 
     private Command parseSet() {

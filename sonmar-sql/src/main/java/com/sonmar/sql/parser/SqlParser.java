@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class SqlParser {
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
             alter checkpoint cluster comment do grant import listen
-            load lock notify reassign reindex revoke security""");
+            load notify reassign reindex revoke security""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function global group index language local materialized operator or owned policy procedure publication
@@ -220,6 +220,10 @@ public final class SqlParser {
         if (tokens.accept("create")) {
             DefinitionParser definitions = new DefinitionParser(tokens, queries);
             boolean isTemporary = definitions.acceptTemporary();
+            if (!isTemporary) {
+                // Every table is logged, which meets the weaker promise.
+                tokens.accept("unlogged");
+            }
             if (tokens.accept("table")) {
                 shape.disable();
                 return definitions.parseCreateTable(isTemporary);

@@ -64,6 +64,14 @@ pg_type_is_visible($1::oid) RETURN nullif(format_type($1, NULL) <> '???', false)
 -- Every function and collation is in pg_catalog.
 pg_function_is_visible($1::oid) RETURN $1 = $1;
 pg_collation_is_visible($1::oid) RETURN $1 = $1;
+-- The second argument is true for the NULL row of an outer join.
+catalog.tableoid($1::text, $2::boolean) RETURN CASE WHEN NOT $2 THEN lookup(E'pg_catalog\n' || $1, 'RELATION_OIDS')::oid END;
+catalog.name_character($1::text, $2::integer) RETURN CASE WHEN $2 BETWEEN 0 AND 63 THEN substr($1, $2 + 1, 1) END;
+-- The columns of pg_options_to_table, for an array of name=value.
+catalog.option_names($1::text[]) RETURN
+    string_to_array(regexp_replace(array_to_string($1, E'\x01'), E'=[^\x01]*', '', 'g'), E'\x01');
+catalog.option_values($1::text[]) RETURN
+    string_to_array(regexp_replace(array_to_string($1, E'\x01'), E'(^|\x01)[^=\x01]*=', '\1', 'g'), E'\x01');
 
 -- Comments and definitions
 obj_description($1::oid) RETURN lookup($1 || '/0', 'COMMENTS');
@@ -100,6 +108,10 @@ pg_database_size($1::text) RETURN lookup($1, 'RELATION_SIZES')::bigint;
 pg_database_size($1::oid) RETURN pg_relation_size($1);
 
 -- Privileges
+acldefault($1::text, $2::oid) RETURN array_remove(ARRAY[
+    CASE $1 WHEN 'f' THEN '=X/' WHEN 'l' THEN '=U/' WHEN 'T' THEN '=U/' WHEN 'd' THEN '=Tc/' END || regroleout($2),
+    regroleout($2) || '=' || CASE $1 WHEN 'r' THEN 'arwdDxt' WHEN 'n' THEN 'UC' WHEN 'f' THEN 'X' WHEN 's' THEN 'rwU'
+        WHEN 'd' THEN 'CTc' WHEN 'L' THEN 'rw' WHEN 't' THEN 'C' WHEN 'c' THEN NULL ELSE 'U' END || '/' || regroleout($2)], NULL);
 has_table_privilege($1::text, $2::regclass, $3::text) RETURN
     regexp_split_to_array(upper(btrim($3)), '\s*,\s*') && string_to_array(coalesce(
         lookup(quote_ident($1)::regrole::oid || '/' || $2::oid, 'PRIVILEGES'), left($1 || $2::oid, 0)), ',');

@@ -51,6 +51,16 @@ class AccessControlTest {
     }
 
     @Test
+    void givesPostgresOutcomesOfStoredTypes() throws Exception {
+        SERVERS.compareScript("stored-type-statements.sql");
+    }
+
+    @Test
+    void givesPostgresOutcomesOfDbtModels() throws Exception {
+        SERVERS.compareScript("model-statements.sql");
+    }
+
+    @Test
     @Order(2)
     @OutsidePrograms.Required
     void listsAccessInPsql(@TempDir Path directory) throws Exception {

@@ -1,5 +1,7 @@
 package com.sonmar.testing.gateway;
 
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -81,7 +83,7 @@ class AlteredDefinitionsTest {
 
         assertThat(cluster.queryRows("""
                 SELECT pg_get_viewdef('v'), definition, view_definition
-                FROM pg_views, information_schema.views WHERE viewname = 'v' AND table_name = 'v'""")).containsExactly(List.of(expected, expected, expected));
+                FROM pg_views, information_schema.views WHERE viewname = 'v' AND table_name = 'v'""")).containsExactly(Collections.nCopies(3, expected + ";"));
     }
 
     @ParameterizedTest
@@ -104,7 +106,7 @@ class AlteredDefinitionsTest {
         }
 
         for (int index = 0; index < VIEW_QUERIES.size(); index++) {
-            String definition = cluster.queryRows("SELECT pg_get_viewdef('v" + index + "')")
+            String definition = cluster.queryRows("SELECT rtrim(pg_get_viewdef('v" + index + "'), ';')")
                     .getFirst()
                     .getFirst();
             assertThat(cluster.queryRows("SELECT row_to_json(r) FROM (" + definition + ") r"))
@@ -124,7 +126,7 @@ class AlteredDefinitionsTest {
                 "ALTER TABLE c DROP p");
 
         assertThat(cluster.queryRows("SELECT n, pg_get_viewdef('v') FROM v"))
-                .containsExactly(List.of("2", "SELECT n FROM public.c AS t (n, r)"));
+                .containsExactly(List.of("2", "SELECT n FROM public.c AS t (n, r);"));
     }
 
     @Test

@@ -99,7 +99,7 @@ final class ComparedServers implements BeforeAllCallback, AfterAllCallback {
         });
     }
 
-    private static List<StatementOutcome> runScript(String url, List<String> lines) throws SQLException {
+    private List<StatementOutcome> runScript(String url, List<String> lines) throws SQLException {
         Map<String, Connection> connectionsByUser = new HashMap<>();
         List<StatementOutcome> outcomes = new ArrayList<>();
         try {
@@ -108,7 +108,15 @@ final class ComparedServers implements BeforeAllCallback, AfterAllCallback {
                 if (!connectionsByUser.containsKey(parts[0])) {
                     connectionsByUser.put(parts[0], openConnection(url, parts[0]));
                 }
-                outcomes.add(StatementOutcome.run(connectionsByUser.get(parts[0]), parts[1]));
+                if (!parts[1].startsWith("/* CALL ")) {
+                    outcomes.add(StatementOutcome.run(connectionsByUser.get(parts[0]), parts[1]));
+                    continue;
+                }
+                // Only Sonmar has the procedures.
+                if (url.equals(getSonmarUrl())) {
+                    new SqlClient(connectionsByUser.get(parts[0])).execute(parts[1].replaceAll("/\\*|\\*/", ""));
+                }
+                outcomes.add(new StatementOutcome(StatementOutcome.SUCCESS, 0, List.of(), List.of()));
             }
         } finally {
             for (Connection connection : connectionsByUser.values()) {

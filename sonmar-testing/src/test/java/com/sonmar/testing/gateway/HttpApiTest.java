@@ -80,6 +80,20 @@ class HttpApiTest {
     }
 
     @Test
+    void storesJsonArraysAndReturnsWrittenRows() throws Exception {
+        cluster.execute("CREATE TABLE lists (tags text[], days date[], span interval, clock time, exact numeric)");
+        assertThat(sendEvents("lists", """
+                {"tags": ["a,\\"b\\\\", null, "NULL"], "days": ["2024-02-29"], "span": "P1DT2H", "clock": "12:00:01", "exact": 1.50}""").statusCode()).isEqualTo(200);
+        for (String row : List.of("{\"tags\": [[\"a\"]]}", "{\"tags\": [1]}", "{\"days\": [\"03/04/2024\"]}")) {
+            assertError(sendEvents("lists", row), 400, "22P02");
+        }
+
+        assertThat(MAPPER.readTree(sendQuery(Map.of("sql", "DELETE FROM lists RETURNING *")).body()).get("rows"))
+                .hasToString("[[[\"a,\\\"b\\\\\",null,\"NULL\"],[\"2024-02-29\"],\"1 day 02:00:00\",\"12:00:01\",\"1.50\"]]");
+        assertThat(cluster.queryRows("TABLE lists")).isEmpty();
+    }
+
+    @Test
     void writesNothingForClientErrorsAndRetries() throws Exception {
         cluster.execute("CREATE TABLE checked (id integer NOT NULL)");
         for (int attempt = 0; attempt < 2; attempt++) {

@@ -1,0 +1,158 @@
+package com.sonmar.archive;
+
+import com.sonmar.common.settings.Settings;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.HashMap;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.net.InetAddress;
+import java.util.List;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import com.sun.net.httpserver.HttpServer;
+import org.junit.jupiter.api.AfterEach;
+import com.sun.net.httpserver.HttpExchange;
+import org.junit.jupiter.api.Test;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.net.InetSocketAddress;
+import java.io.IOException;
+import com.sun.net.httpserver.Headers;
+
+import software.amazon.awssdk.core.SdkSystemSetting;
+
+/** Credentials, checksums and encryption, against one loopback server that stands in for S3, the token service and a container's agent. */
+class ObjectStoreAccessTest {
+    private static final byte[] CONTENT = "123456789".getBytes(StandardCharsets.UTF_8);
+
+    private final List<Headers> objectRequests = new CopyOnWriteArrayList<>();
+    private final List<String> tokenRequests = new CopyOnWriteArrayList<>();
+    private final Map<String, String> settings = new HashMap<>();
+    private final List<String> propertyNames = new ArrayList<>();
+    private volatile Duration tokenLifetime = Duration.ofHours(1);
+    private HttpServer server;
+    private String url;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/sonmar", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            objectRequests.add(exchange.getRequestHeaders());
+            sendReply(exchange, "x");
+        });
+        server.createContext("/", exchange -> {
+            String form = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            tokenRequests.add(form + " " + exchange.getRequestHeaders().getFirst("Authorization"));
+            sendReply(exchange, """
+                    <%1$sResponse><%1$sResult><Credentials><AccessKeyId>role-key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+                    <SessionToken>token-%2$d</SessionToken><Expiration>%3$s</Expiration></Credentials></%1$sResult></%1$sResponse>"""
+                    .formatted(form.replaceAll(".*Action=(\\w+).*", "$1"), tokenRequests.size(), Instant.now().plus(tokenLifetime)));
+        });
+        server.createContext("/agent", exchange -> sendReply(exchange, """
+                {"AccessKeyId": "task-key", "SecretAccessKey": "secret", "Token": "task-token", "Expiration": "%s"}""".formatted(Instant.now().plus(tokenLifetime))));
+        server.start();
+        url = "http://127.0.0.1:" + server.getAddress().getPort();
+        settings.putAll(Map.of("object-store.endpoints", url, "object-store.sts-endpoint", url));
+    }
+
+    @AfterEach
+    void stopServer() {
+        propertyNames.forEach(System::clearProperty);
+        server.stop(0);
+    }
+
+    @Test
+    void sendsOnlyAChecksumByDefault() {
+        writeAndRead();
+
+        assertThat(listHeaderValues("x-amz-checksum-crc32c")).containsExactly("4waSgw==", null);
+        assertThat(listHeaderValues("x-amz-server-side-encryption")).containsOnlyNulls();
+        assertThat(listHeaderValues("x-amz-security-token")).containsOnlyNulls();
+        assertThat(tokenRequests).isEmpty();
+    }
+
+    @Test
+    void sendsTheConfiguredChecksumEncryptionAndToken() {
+        settings.putAll(Map.of("object-store.upload-checksum", "md5", "object-store.encryption", "aws:kms", "object-store.kms-key-id", "key-1", "object-store.session-token", "fixed"));
+        writeAndRead();
+
+        assertThat(listHeaderValues("Content-MD5")).containsExactly("JfnnlDI7RTiF9RgfG2JNCw==", null);
+        assertThat(listHeaderValues("x-amz-server-side-encryption")).containsExactly("aws:kms", null);
+        assertThat(listHeaderValues("x-amz-server-side-encryption-aws-kms-key-id")).containsExactly("key-1", null);
+        assertCredentials("sonmar", "fixed");
+    }
+
+    @Test
+    void refusesAKmsKeyWithoutItsEncryption() {
+        settings.put("object-store.kms-key-id", "key-1");
+
+        assertThatThrownBy(this::writeAndRead).hasMessageContaining("needs object-store.encryption=aws:kms");
+    }
+
+    @Test
+    void assumesARoleWithTheContainerCredentials() {
+        setProperty(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_FULL_URI, url + "/agent");
+        settings.putAll(Map.of("object-store.credentials", "container", "object-store.role-arn", "archive-role"));
+        writeAndRead();
+
+        assertThat(tokenRequests).singleElement().asString().contains("Action=AssumeRole&", "RoleArn=archive-role", "Credential=task-key/");
+        assertCredentials("role-key", "token-1");
+    }
+
+    @Test
+    void renewsTheCredentialsOfAWebIdentity(@TempDir Path directory) throws IOException {
+        setProperty(SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE, Files.writeString(directory.resolve("token"), "pod-token").toString());
+        setProperty(SdkSystemSetting.AWS_ROLE_ARN, "pod-role");
+        settings.put("object-store.credentials", "web-identity");
+        tokenLifetime = Duration.ofSeconds(30);
+        writeAndRead();
+
+        assertThat(tokenRequests).allSatisfy(form -> assertThat(form).contains("RoleArn=pod-role", "WebIdentityToken=pod-token"));
+        assertThat(listHeaderValues("x-amz-security-token")).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aFailureOfTheTokenServiceIsNoMissingObject() {
+        server.removeContext("/");
+        settings.putAll(Map.of("object-store.role-arn", "archive-role", "object-store.request-timeout", "1ms"));
+
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            assertThatThrownBy(() -> store.readIfExists(store.toLocation("key"))).hasMessageContaining("could not get credentials");
+        }
+    }
+
+    private void writeAndRead() {
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            store.write(store.toLocation("key"), CONTENT);
+            store.read(store.toLocation("key"));
+        }
+    }
+
+    private void assertCredentials(String accessKey, String sessionToken) {
+        assertThat(listHeaderValues("Authorization")).allMatch(value -> value.contains("Credential=" + accessKey + "/"));
+        assertThat(listHeaderValues("x-amz-security-token")).containsExactly(sessionToken, sessionToken);
+    }
+
+    private List<String> listHeaderValues(String name) {
+        return objectRequests.stream().map(headers -> headers.getFirst(name)).toList();
+    }
+
+    private void setProperty(SdkSystemSetting setting, String value) {
+        propertyNames.add(setting.property());
+        System.setProperty(setting.property(), value);
+    }
+
+    private static void sendReply(HttpExchange exchange, String body) throws IOException {
+        try (exchange) {
+            byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, bytes.length);
+            exchange.getResponseBody().write(bytes);
+        }
+    }
+}
