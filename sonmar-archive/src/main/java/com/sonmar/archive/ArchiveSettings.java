@@ -1,13 +1,12 @@
 package com.sonmar.archive;
 
-import java.util.Arrays;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.sonmar.common.settings.Setting;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** Settings of the object-store client and of the archive's caches. */
@@ -25,19 +24,36 @@ public final class ArchiveSettings {
             Setting.ofText("object-store.access-key", "sonmar", "S3 access key ID.");
     public static final Setting<String> SECRET_KEY =
             Setting.ofText("object-store.secret-key", "sonmar", "S3 secret access key.");
-    public static final Setting<String> SESSION_TOKEN = Setting.ofText("object-store.session-token", "", "Session token of a temporary access key.");
+    public static final Setting<String> SESSION_TOKEN =
+            Setting.ofText("object-store.session-token", "", "Session token of a temporary access key.");
     public static final Setting<String> CREDENTIALS = createChoice(
             "object-store.credentials",
             "Source of the S3 credentials: static (the settings of the keys), environment, web-identity, container or instance-profile. No other source is tried.",
-            "static", "environment", "web-identity", "container", "instance-profile");
-    public static final Setting<String> ROLE_ARN = Setting.ofText("object-store.role-arn", "", "Role to assume with those credentials.");
+            "static",
+            "environment",
+            "web-identity",
+            "container",
+            "instance-profile");
+    public static final Setting<String> ROLE_ARN =
+            Setting.ofText("object-store.role-arn", "", "Role to assume with those credentials.");
     public static final Setting<List<URI>> STS_ENDPOINT = new Setting<>(
-            "object-store.sts-endpoint", "", "URL of the token service for roles and web identities. If empty, it is that of AWS in object-store.region.", ArchiveSettings::parseEndpoints);
+            "object-store.sts-endpoint",
+            "",
+            "URL of the token service for roles and web identities. If empty, it is that of AWS in object-store.region.",
+            ArchiveSettings::parseEndpoints);
     public static final Setting<String> UPLOAD_CHECKSUM = createChoice(
-            "object-store.upload-checksum", "Checksum by which the store verifies each upload: crc32c, or md5 for a store without that.", "crc32c", "md5");
+            "object-store.upload-checksum",
+            "Checksum by which the store verifies each upload: crc32c, or md5 for a store without that.",
+            "crc32c",
+            "md5");
     public static final Setting<String> ENCRYPTION = createChoice(
-            "object-store.encryption", "Server-side encryption of uploads: default (the bucket's), AES256 or aws:kms.", "default", "AES256", "aws:kms");
-    public static final Setting<String> KMS_KEY_ID = Setting.ofText("object-store.kms-key-id", "", "Key for the encryption aws:kms. If empty, the store chooses it.");
+            "object-store.encryption",
+            "Server-side encryption of uploads: default (the bucket's), AES256 or aws:kms.",
+            "default",
+            "AES256",
+            "aws:kms");
+    public static final Setting<String> KMS_KEY_ID = Setting.ofText(
+            "object-store.kms-key-id", "", "Key for the encryption aws:kms. If empty, the store chooses it.");
     public static final Setting<Duration> REQUEST_TIMEOUT = Setting.ofDuration(
             "object-store.request-timeout",
             "30s",
@@ -60,7 +76,15 @@ public final class ArchiveSettings {
             BUCKET,
             REGION,
             ACCESS_KEY,
-            SECRET_KEY, SESSION_TOKEN, CREDENTIALS, ROLE_ARN, STS_ENDPOINT, UPLOAD_CHECKSUM, ENCRYPTION, KMS_KEY_ID, REQUEST_TIMEOUT,
+            SECRET_KEY,
+            SESSION_TOKEN,
+            CREDENTIALS,
+            ROLE_ARN,
+            STS_ENDPOINT,
+            UPLOAD_CHECKSUM,
+            ENCRYPTION,
+            KMS_KEY_ID,
+            REQUEST_TIMEOUT,
             HEAP_CACHE_FRACTION,
             DISK_CACHE_SIZE,
             KEY_INDEX_SIZE);
@@ -69,10 +93,15 @@ public final class ArchiveSettings {
 
     /** The first of {@code choices} is the default. */
     private static Setting<String> createChoice(String key, String help, String... choices) {
-        return new Setting<>(key, choices[0], help, text -> Arrays.stream(choices)
-                .filter(text::equalsIgnoreCase)
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("expected one of " + String.join(", ", choices))));
+        return new Setting<>(
+                key,
+                choices[0],
+                help,
+                text -> Arrays.stream(choices)
+                        .filter(text::equalsIgnoreCase)
+                        .findFirst()
+                        .orElseThrow(
+                                () -> new IllegalArgumentException("expected one of " + String.join(", ", choices))));
     }
 
     private static List<URI> parseEndpoints(String text) {

@@ -28,8 +28,8 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
  * Immutable objects in S3, named by locations of the form {@code s3://bucket/key}. Methods block and are thread-safe.
@@ -48,7 +48,8 @@ public final class ObjectStore implements AutoCloseable {
     private final List<S3Endpoint> endpoints;
     private final String bucket;
     private final String rootLocation;
-    private final Duration requestTimeout; private final UploadOptions uploadOptions;
+    private final Duration requestTimeout;
+    private final UploadOptions uploadOptions;
 
     public ObjectStore(Settings settings) {
         List<URI> urls = settings.get(ArchiveSettings.ENDPOINTS);
@@ -56,7 +57,7 @@ public final class ObjectStore implements AutoCloseable {
             throw SqlState.CONFIG_FILE_ERROR.toException("the setting %s is empty", ArchiveSettings.ENDPOINTS.key());
         }
         uploadOptions = UploadOptions.readSettings(settings);
-// Requests accumulate on a slow endpoint, and each further connection costs it a TLS handshake.
+        // Requests accumulate on a slow endpoint, and each further connection costs it a TLS handshake.
         int connectionCount = Math.max(MIN_CONNECTIONS_PER_ENDPOINT, MAX_CONNECTION_COUNT / urls.size());
         endpoints = urls.stream()
                 .map(url -> new S3Endpoint(url, connectionCount, settings))
@@ -70,14 +71,16 @@ public final class ObjectStore implements AutoCloseable {
         return rootLocation + key;
     }
 
-    public void write(String location, byte[] bytes) { PutObjectRequest request = uploadOptions.createRequest(bucket, toKey(location), bytes);
+    public void write(String location, byte[] bytes) {
+        PutObjectRequest request = uploadOptions.createRequest(bucket, toKey(location), bytes);
         send(
                 "write",
                 location,
                 () -> getEndpoint(location)
                         .getClient()
                         .putObject(
-                                request, RequestBody.fromContentProvider(
+                                request,
+                                RequestBody.fromContentProvider(
                                         () -> new ByteArrayInputStream(bytes),
                                         bytes.length,
                                         "application/octet-stream")));

@@ -1,30 +1,28 @@
 package com.sonmar.archive;
 
-import software.amazon.awssdk.core.exception.SdkServiceException;
-
 import com.sonmar.common.settings.Settings;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.http.SdkHttpClient;
-import java.util.Deque;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import java.util.ArrayDeque;
-
+import java.util.Deque;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.StsClientBuilder;
 import software.amazon.awssdk.services.sts.auth.StsAssumeRoleCredentialsProvider;
 import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
-import software.amazon.awssdk.core.exception.SdkClientException;
 
 /** The credentials of the configured source. There is no chain of sources, so a metadata service is asked only if it is named. Thread-safe. */
 final class S3Credentials implements AutoCloseable {
@@ -68,15 +66,19 @@ final class S3Credentials implements AutoCloseable {
             case "environment" -> EnvironmentVariableCredentialsProvider.create();
             case "container" -> addResource(ContainerCredentialsProvider.create());
             case "instance-profile" -> addResource(InstanceProfileCredentialsProvider.create());
-            case "web-identity" -> addResource(StsWebIdentityTokenFileCredentialsProvider.builder()
-                    .stsClient(createStsClient(AnonymousCredentialsProvider.create()))
-                    .roleSessionName(SESSION_NAME)
-                    .build());
+            case "web-identity" ->
+                addResource(StsWebIdentityTokenFileCredentialsProvider.builder()
+                        .stsClient(createStsClient(AnonymousCredentialsProvider.create()))
+                        .roleSessionName(SESSION_NAME)
+                        .build());
             default -> {
                 String accessKey = settings.get(ArchiveSettings.ACCESS_KEY);
                 String secretKey = settings.get(ArchiveSettings.SECRET_KEY);
                 String token = settings.get(ArchiveSettings.SESSION_TOKEN);
-                yield StaticCredentialsProvider.create(token.isEmpty() ? AwsBasicCredentials.create(accessKey, secretKey) : AwsSessionCredentials.create(accessKey, secretKey, token));
+                yield StaticCredentialsProvider.create(
+                        token.isEmpty()
+                                ? AwsBasicCredentials.create(accessKey, secretKey)
+                                : AwsSessionCredentials.create(accessKey, secretKey, token));
             }
         };
     }
@@ -86,7 +88,8 @@ final class S3Credentials implements AutoCloseable {
                 .region(Region.of(settings.get(ArchiveSettings.REGION)))
                 .credentialsProvider(source::resolveCredentials)
                 .defaultsMode(DefaultsMode.STANDARD)
-                .overrideConfiguration(overrides -> overrides.defaultProfileFile(ProfileFile.aggregator().build()))
+                .overrideConfiguration(overrides ->
+                        overrides.defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClient(httpClient);
         settings.get(ArchiveSettings.STS_ENDPOINT).stream().findFirst().ifPresent(builder::endpointOverride);
         return addResource(builder.build());

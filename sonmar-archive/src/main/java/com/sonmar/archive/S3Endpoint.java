@@ -23,8 +23,6 @@ import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -73,10 +71,11 @@ final class S3Endpoint implements AutoCloseable {
     S3Endpoint(URI endpoint, int connectionCount, Settings settings) {
         bucket = settings.get(ArchiveSettings.BUCKET);
         region = settings.get(ArchiveSettings.REGION);
-        
+
         rootRequest =
                 SdkHttpRequest.builder().uri(endpoint).method(SdkHttpMethod.GET).build();
-        httpClient = createHttpClient(connectionCount, settings); credentials = new S3Credentials(settings, httpClient);
+        httpClient = createHttpClient(connectionCount, settings);
+        credentials = new S3Credentials(settings, httpClient);
         client = S3Client.builder()
                 .endpointOverride(endpoint)
                 .region(Region.of(region))
@@ -165,7 +164,8 @@ final class S3Endpoint implements AutoCloseable {
 
     @Override
     public void close() {
-        client.close(); credentials.close();
+        client.close();
+        credentials.close();
         httpClient.close();
     }
 

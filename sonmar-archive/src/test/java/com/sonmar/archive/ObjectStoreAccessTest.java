@@ -1,29 +1,29 @@
 package com.sonmar.archive;
 
-import com.sonmar.common.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.common.settings.Settings;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
-import java.util.List;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import com.sun.net.httpserver.HttpServer;
 import org.junit.jupiter.api.AfterEach;
-import com.sun.net.httpserver.HttpExchange;
-import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.net.InetSocketAddress;
-import java.io.IOException;
-import com.sun.net.httpserver.Headers;
-
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.SdkSystemSetting;
 
 /** Credentials, checksums and encryption, against one loopback server that stands in for S3, the token service and a container's agent. */
@@ -51,10 +51,14 @@ class ObjectStoreAccessTest {
             tokenRequests.add(form + " " + exchange.getRequestHeaders().getFirst("Authorization"));
             sendReply(exchange, """
                     <%1$sResponse><%1$sResult><Credentials><AccessKeyId>role-key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
-                    <SessionToken>token-%2$d</SessionToken><Expiration>%3$s</Expiration></Credentials></%1$sResult></%1$sResponse>"""
-                    .formatted(form.replaceAll(".*Action=(\\w+).*", "$1"), tokenRequests.size(), Instant.now().plus(tokenLifetime)));
+                    <SessionToken>token-%2$d</SessionToken><Expiration>%3$s</Expiration></Credentials></%1$sResult></%1$sResponse>""".formatted(
+                            form.replaceAll(".*Action=(\\w+).*", "$1"),
+                            tokenRequests.size(),
+                            Instant.now().plus(tokenLifetime)));
         });
-        server.createContext("/agent", exchange -> sendReply(exchange, """
+        server.createContext(
+                "/agent",
+                exchange -> sendReply(exchange, """
                 {"AccessKeyId": "task-key", "SecretAccessKey": "secret", "Token": "task-token", "Expiration": "%s"}""".formatted(Instant.now().plus(tokenLifetime))));
         server.start();
         url = "http://127.0.0.1:" + server.getAddress().getPort();
@@ -79,12 +83,21 @@ class ObjectStoreAccessTest {
 
     @Test
     void sendsTheConfiguredChecksumEncryptionAndToken() {
-        settings.putAll(Map.of("object-store.upload-checksum", "md5", "object-store.encryption", "aws:kms", "object-store.kms-key-id", "key-1", "object-store.session-token", "fixed"));
+        settings.putAll(Map.of(
+                "object-store.upload-checksum",
+                "md5",
+                "object-store.encryption",
+                "aws:kms",
+                "object-store.kms-key-id",
+                "key-1",
+                "object-store.session-token",
+                "fixed"));
         writeAndRead();
 
         assertThat(listHeaderValues("Content-MD5")).containsExactly("JfnnlDI7RTiF9RgfG2JNCw==", null);
         assertThat(listHeaderValues("x-amz-server-side-encryption")).containsExactly("aws:kms", null);
-        assertThat(listHeaderValues("x-amz-server-side-encryption-aws-kms-key-id")).containsExactly("key-1", null);
+        assertThat(listHeaderValues("x-amz-server-side-encryption-aws-kms-key-id"))
+                .containsExactly("key-1", null);
         assertCredentials("sonmar", "fixed");
     }
 
@@ -101,20 +114,28 @@ class ObjectStoreAccessTest {
         settings.putAll(Map.of("object-store.credentials", "container", "object-store.role-arn", "archive-role"));
         writeAndRead();
 
-        assertThat(tokenRequests).singleElement().asString().contains("Action=AssumeRole&", "RoleArn=archive-role", "Credential=task-key/");
+        assertThat(tokenRequests)
+                .singleElement()
+                .asString()
+                .contains("Action=AssumeRole&", "RoleArn=archive-role", "Credential=task-key/");
         assertCredentials("role-key", "token-1");
     }
 
     @Test
     void renewsTheCredentialsOfAWebIdentity(@TempDir Path directory) throws IOException {
-        setProperty(SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE, Files.writeString(directory.resolve("token"), "pod-token").toString());
+        setProperty(
+                SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE,
+                Files.writeString(directory.resolve("token"), "pod-token").toString());
         setProperty(SdkSystemSetting.AWS_ROLE_ARN, "pod-role");
         settings.put("object-store.credentials", "web-identity");
         tokenLifetime = Duration.ofSeconds(30);
         writeAndRead();
 
-        assertThat(tokenRequests).allSatisfy(form -> assertThat(form).contains("RoleArn=pod-role", "WebIdentityToken=pod-token"));
-        assertThat(listHeaderValues("x-amz-security-token")).doesNotContainNull().doesNotHaveDuplicates();
+        assertThat(tokenRequests)
+                .allSatisfy(form -> assertThat(form).contains("RoleArn=pod-role", "WebIdentityToken=pod-token"));
+        assertThat(listHeaderValues("x-amz-security-token"))
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -123,7 +144,8 @@ class ObjectStoreAccessTest {
         settings.putAll(Map.of("object-store.role-arn", "archive-role", "object-store.request-timeout", "1ms"));
 
         try (ObjectStore store = new ObjectStore(new Settings(settings))) {
-            assertThatThrownBy(() -> store.readIfExists(store.toLocation("key"))).hasMessageContaining("could not get credentials");
+            assertThatThrownBy(() -> store.readIfExists(store.toLocation("key")))
+                    .hasMessageContaining("could not get credentials");
         }
     }
 
@@ -135,7 +157,8 @@ class ObjectStoreAccessTest {
     }
 
     private void assertCredentials(String accessKey, String sessionToken) {
-        assertThat(listHeaderValues("Authorization")).allMatch(value -> value.contains("Credential=" + accessKey + "/"));
+        assertThat(listHeaderValues("Authorization"))
+                .allMatch(value -> value.contains("Credential=" + accessKey + "/"));
         assertThat(listHeaderValues("x-amz-security-token")).containsExactly(sessionToken, sessionToken);
     }
 

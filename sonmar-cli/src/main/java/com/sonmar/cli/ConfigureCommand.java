@@ -48,13 +48,22 @@ final class ConfigureCommand implements Runnable {
             description = "The first port on each host, and a gateway's SQL port (default: ${DEFAULT-VALUE}).")
     int basePort = 5433;
 
-    @Option(names = "--install-dir", paramLabel = "DIR", description = "For the systemd units: Sonmar's directory on each host (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--install-dir",
+            paramLabel = "DIR",
+            description = "For the systemd units: Sonmar's directory on each host (default: ${DEFAULT-VALUE}).")
     Path installDirectory = Path.of("/opt/sonmar");
 
-    @Option(names = "--config-dir", paramLabel = "DIR", description = "For the systemd units: where each host has its own files (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--config-dir",
+            paramLabel = "DIR",
+            description = "For the systemd units: where each host has its own files (default: ${DEFAULT-VALUE}).")
     Path configDirectory = Path.of("/etc/sonmar");
 
-    @Option(names = "--user", paramLabel = "NAME", description = "For the systemd units: the user that runs the nodes (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--user",
+            paramLabel = "NAME",
+            description = "For the systemd units: the user that runs the nodes (default: ${DEFAULT-VALUE}).")
     String user = "sonmar";
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node; see `sonmar settings`.")
@@ -67,7 +76,7 @@ final class ConfigureCommand implements Runnable {
     public void run() {
         new Settings(settings).validate(NodeAssembly.listSettings());
         SystemdUnits units = new SystemdUnits(installDirectory, configDirectory, user);
-Deployment deployment;
+        Deployment deployment;
         try {
             deployment = new Deployment(Files.readAllLines(hostListFile), basePort, settings);
             deployment.writeFiles(outputDirectory, dataDirectory);

@@ -1,12 +1,12 @@
 package com.sonmar.cli;
 
-import java.nio.file.Path;
-import java.util.List;
-import java.nio.file.Files;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.NodeLayout;
-import java.util.regex.Pattern;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Writes a systemd service for each node. The directories are those on the hosts. */
 record SystemdUnits(Path installDirectory, Path configDirectory, String user) {
@@ -18,7 +18,9 @@ record SystemdUnits(Path installDirectory, Path configDirectory, String user) {
     SystemdUnits {
         for (Path directory : List.of(installDirectory, configDirectory)) {
             if (!PLAIN_PATH.matcher(directory.toString()).matches()) {
-                throw SqlState.CONFIG_FILE_ERROR.toException("invalid directory \"%s\" for a systemd unit: expected an absolute path of letters, digits and . / + - _", directory);
+                throw SqlState.CONFIG_FILE_ERROR.toException(
+                        "invalid directory \"%s\" for a systemd unit: expected an absolute path of letters, digits and . / + - _",
+                        directory);
             }
         }
         if (!USER_NAME.matcher(user).matches()) {
@@ -47,6 +49,7 @@ record SystemdUnits(Path installDirectory, Path configDirectory, String user) {
 
                 [Install]
                 WantedBy=multi-user.target
-                """.formatted(node.name(), user, configDirectory.resolve(node.name()), installDirectory.resolve("bin/sonmar")));
+                """.formatted(
+                node.name(), user, configDirectory.resolve(node.name()), installDirectory.resolve("bin/sonmar")));
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -36,15 +37,22 @@ record DecodedBatch(
 
     static DecodedBatch decodeRecords(
             List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
-        return decodeSlices(records, layout, options, _ -> true);
+        return decodeSlices(records, layout, options, UnaryOperator.identity(), _ -> true);
     }
 
-    /** Returns null, without decoding all of them, if several records have rows of more than {@link #MAX_DECODED_BYTES}. */
+    /**
+     * Returns null, without decoding all of them, if several records have rows of more than {@link #MAX_DECODED_BYTES}.
+     *
+     * @param toJson converts the value of a record that is no Debezium event
+     */
     static @Nullable DecodedBatch tryDecodeRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
+            List<ConsumerRecord<byte[], byte[]>> records,
+            BatchLayout layout,
+            SourceOptions options,
+            UnaryOperator<byte[]> toJson) {
         AtomicLong byteCount = new AtomicLong();
         LongPredicate acceptsBytes = bytes -> byteCount.addAndGet(bytes) <= MAX_DECODED_BYTES || records.size() == 1;
-        DecodedBatch batch = decodeSlices(records, layout, options, acceptsBytes);
+        DecodedBatch batch = decodeSlices(records, layout, options, toJson, acceptsBytes);
         return acceptsBytes.test(0) ? batch : null;
     }
 
@@ -56,12 +64,13 @@ record DecodedBatch(
             List<ConsumerRecord<byte[], byte[]>> records,
             BatchLayout layout,
             SourceOptions options,
+            UnaryOperator<byte[]> toJson,
             LongPredicate acceptsBytes) {
         if (!options.isDebezium()) {
-            return decodeSlice(records, layout, null, acceptsBytes);
+            return decodeSlice(records, layout, null, toJson, acceptsBytes);
         }
         List<DecodedBatch> slices = RowChange.splitRecords(records).parallelStream()
-                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), acceptsBytes))
+                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), toJson, acceptsBytes))
                 .toList();
         return new DecodedBatch(
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
@@ -75,6 +84,7 @@ record DecodedBatch(
             List<ConsumerRecord<byte[], byte[]>> records,
             BatchLayout layout,
             @Nullable DebeziumEvents events,
+            UnaryOperator<byte[]> toJson,
             LongPredicate acceptsBytes) {
         ErrorTable errors = new ErrorTable();
         Map<ConsumerRecord<byte[], byte[]>, String> rejections = new HashMap<>();
@@ -95,7 +105,7 @@ record DecodedBatch(
                     throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
                             "the record is a tombstone; a delete is an object with \"_op\": \"delete\"");
                 }
-                return JSON.createParser(record.value());
+                return JSON.createParser(toJson.apply(record.value()));
             }
 
             @Override

@@ -21,9 +21,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a task's partitions into the log, exactly once: a batch's rows, its error rows and the progress after it are one commit. The next
@@ -42,6 +44,7 @@ final class RecordCopier implements AutoCloseable {
     private final CompactionGuard guard;
     private final ProgressRegister register;
     private final DebeziumStage debezium;
+    private final @Nullable SchemaRegistry registry;
     private final LostDeleteMonitor lostDeletes;
     private final ExecutorService commitThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kafka-commit").daemon().factory());
@@ -71,6 +74,10 @@ final class RecordCopier implements AutoCloseable {
         reader = readers.partitions();
         guard = readers.guard();
         debezium = new DebeziumStage(task, services, readers);
+        registry = readers.options()
+                .findValue("schema_registry")
+                .map(url -> new SchemaRegistry(url, readers.options(), services.secrets()))
+                .orElse(null);
         progress = register.findProgress().orElseThrow();
         fixedRowBytes = resolveLayout().getFixedRowBytes();
         // Detects a truncated log, which may have other records where the written ones were.
@@ -148,10 +155,11 @@ final class RecordCopier implements AutoCloseable {
         Supplier<DebeziumStage.Selection> selectRecords = options.isDebezium()
                 ? debezium.createSelector(records, progress, layout.table(), this::waitForCommit)
                 : () -> new DebeziumStage.Selection(records, SnapshotState.EMPTY);
+        UnaryOperator<byte[]> toJson = createJsonConverter(records);
         while (true) {
             DebeziumStage.Selection selection = selectRecords.get();
             var remainder = PartialBatch.findRemainder(progress.partialBatches(), selection.records(), options);
-            DecodedBatch batch = DecodedBatch.tryDecodeRecords(remainder.records(), layout, options);
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(remainder.records(), layout, options, toJson);
             int acceptedCount = batch == null ? records.size() / 2 : debezium.countAcceptedRecords(records, batch);
             if (batch == null || acceptedCount < records.size()) {
                 readers.filter().clearHistory();
@@ -177,6 +185,15 @@ final class RecordCopier implements AutoCloseable {
             timeUpdateNanos = System.nanoTime();
             return;
         }
+    }
+
+    /** A failure of the registry fails the task here, and so rejects no record. */
+    private UnaryOperator<byte[]> createJsonConverter(List<ConsumerRecord<byte[], byte[]>> records) {
+        if (registry == null) {
+            return UnaryOperator.identity();
+        }
+        var schemasById = registry.loadSchemas(records);
+        return value -> AvroConverter.convertRecord(value, schemasById);
     }
 
     private void commitIdleProgress() {

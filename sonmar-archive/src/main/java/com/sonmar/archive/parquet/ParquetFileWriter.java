@@ -113,7 +113,8 @@ public final class ParquetFileWriter {
         writeInt(Checksums.computeCrc32c(footerBytes, 0, footerBytes.length));
         writeBytes(footerBytes);
         writeInt(footer.size());
-        writeBytes(ParquetFooter.MAGIC); return takeBytes();
+        writeBytes(ParquetFooter.MAGIC);
+        return takeBytes();
     }
 
     private void writeInt(int value) {

@@ -1,13 +1,9 @@
 package com.sonmar.archive.parquet;
 
-import java.util.List;
-import com.google.common.base.CharMatcher;
-import com.sonmar.functions.format.TextFormat;
-import com.google.common.base.Splitter;
-import com.sonmar.common.type.Interval;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
@@ -17,13 +13,16 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.TextFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
@@ -49,7 +48,8 @@ public final class ParquetTypes {
     private static final int MAX_DECIMAL_PRECISION = 38;
     private static final int UUID_BYTES = 16;
     private static final int MICROS_SCALE = 6;
-    private static final Splitter INTERVAL_SPLITTER = Splitter.on(CharMatcher.anyOf("PMDTS")).omitEmptyStrings();
+    private static final Splitter INTERVAL_SPLITTER =
+            Splitter.on(CharMatcher.anyOf("PMDTS")).omitEmptyStrings();
 
     private ParquetTypes() {}
 
@@ -124,14 +124,15 @@ public final class ParquetTypes {
             return vector;
         }
         TextFormat arrayFormat = new TextFormat("UTC");
-VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
+        VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
         for (int row = 0; row < vector.size(); row++) {
-            builder.appendObject(switch (objects.getObject(row)) {
-                case null -> null;
-                case BigDecimal number -> new ByteString(encodeNumeric(type, number));
-                case Interval interval -> ByteString.ofUtf8(formatInterval(interval));
-                default -> ByteString.ofUtf8(arrayFormat.format(type, objects, row));
-            });
+            builder.appendObject(
+                    switch (objects.getObject(row)) {
+                        case null -> null;
+                        case BigDecimal number -> new ByteString(encodeNumeric(type, number));
+                        case Interval interval -> ByteString.ofUtf8(formatInterval(interval));
+                        default -> ByteString.ofUtf8(arrayFormat.format(type, objects, row));
+                    });
         }
         return builder.build();
     }
@@ -139,12 +140,17 @@ VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
     /** ISO 8601 with the three independent fields of an interval, each of which has its own sign. */
     private static String formatInterval(Interval interval) {
         return "P" + interval.months() + "M" + interval.days() + "DT"
-                + BigDecimal.valueOf(interval.micros(), MICROS_SCALE).stripTrailingZeros().toPlainString() + "S";
+                + BigDecimal.valueOf(interval.micros(), MICROS_SCALE)
+                        .stripTrailingZeros()
+                        .toPlainString() + "S";
     }
 
     private static Interval parseInterval(String text) {
         List<String> fields = INTERVAL_SPLITTER.splitToList(text);
-        return new Interval(Integer.parseInt(fields.get(0)), Integer.parseInt(fields.get(1)), new BigDecimal(fields.get(2)).movePointRight(MICROS_SCALE).longValueExact());
+        return new Interval(
+                Integer.parseInt(fields.get(0)),
+                Integer.parseInt(fields.get(1)),
+                new BigDecimal(fields.get(2)).movePointRight(MICROS_SCALE).longValueExact());
     }
 
     private static byte[] encodeNumeric(DataType type, BigDecimal number) {
@@ -167,16 +173,17 @@ VectorBuilder builder = new VectorBuilder(DataType.BYTEA, vector.size());
             return unscaled.toWideNumeric(type.scale());
         }
         TextFormat arrayFormat = new TextFormat("UTC");
-VectorBuilder builder = new VectorBuilder(type, vector.size());
+        VectorBuilder builder = new VectorBuilder(type, vector.size());
         for (int row = 0; row < vector.size(); row++) {
             if (vector.getObject(row) instanceof ByteString encoded) {
                 switch (type.kind()) {
                     case ARRAY -> arrayFormat.parse(type, encoded.bytes(), 0, encoded.bytes().length, builder);
                     case INTERVAL -> builder.appendObject(parseInterval(encoded.toString()));
-                    default -> builder.appendObject(
-                        isDecimal(type)
-                                ? new BigDecimal(new BigInteger(encoded.bytes()), type.scale())
-                                : new BigDecimal(encoded.toString()));
+                    default ->
+                        builder.appendObject(
+                                isDecimal(type)
+                                        ? new BigDecimal(new BigInteger(encoded.bytes()), type.scale())
+                                        : new BigDecimal(encoded.toString()));
                 }
             } else {
                 builder.appendNull();

@@ -19,9 +19,11 @@ public record CopyOptions(Format format, Header header, byte delimiter, String n
 
     public enum Format {
         TEXT,
-        CSV, BINARY,
-/** Only for COPY TO. */
-PARQUET }
+        CSV,
+        BINARY,
+        /** Only for COPY TO. */
+        PARQUET
+    }
 
     /** Whether the first line holds column names, and whether COPY FROM checks them. */
     public enum Header {
@@ -93,7 +95,8 @@ PARQUET }
         return switch (name.toLowerCase(Locale.ROOT)) {
             case "text" -> Format.TEXT;
             case "csv" -> Format.CSV;
-            case "binary" -> Format.BINARY; case "parquet" -> Format.PARQUET;
+            case "binary" -> Format.BINARY;
+            case "parquet" -> Format.PARQUET;
             default -> throw SqlState.INVALID_PARAMETER_VALUE.toException("COPY format \"%s\" not recognized", name);
         };
     }

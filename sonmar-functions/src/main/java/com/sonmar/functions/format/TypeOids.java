@@ -16,7 +16,7 @@ public final class TypeOids {
     /** The name of a function, or "-" for none. */
     public static final DataType REGPROC = DataType.ofCatalogString(24, 0);
 
-public static final int MODIFIER_OFFSET = 4;
+    public static final int MODIFIER_OFFSET = 4;
 
     private static final int VARIABLE_LENGTH = -1;
 

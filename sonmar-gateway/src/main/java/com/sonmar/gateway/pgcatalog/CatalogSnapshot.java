@@ -59,8 +59,9 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
         return relation.view() == null
                 ? null
                 : ViewDefinition.formatQuery(
-                        relation.view(),
-                        new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null)) + ";";
+                                relation.view(),
+                                new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null))
+                        + ";";
     }
 
     Stream<Account> streamUsers() {

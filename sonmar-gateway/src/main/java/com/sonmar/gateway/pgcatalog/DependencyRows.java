@@ -1,8 +1,9 @@
 package com.sonmar.gateway.pgcatalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** The rows of {@code pg_catalog} from which clients learn what a view reads, and which objects are built in. */
 final class DependencyRows {
@@ -22,13 +23,14 @@ final class DependencyRows {
     }
 
     static Stream<CatalogRow> listRules(CatalogSnapshot snapshot) {
-        return streamStoredViews(snapshot).map(view -> new CatalogRow()
-                .set("oid", getRuleOid(view))
-                .set("rulename", "_RETURN")
-                .set("ev_class", view.oid())
-                .set("ev_type", "1")
-                .set("ev_enabled", "O")
-                .set("is_instead", true));
+        return streamStoredViews(snapshot)
+                .map(view -> new CatalogRow()
+                        .set("oid", getRuleOid(view))
+                        .set("rulename", "_RETURN")
+                        .set("ev_class", view.oid())
+                        .set("ev_type", "1")
+                        .set("ev_enabled", "O")
+                        .set("is_instead", true));
     }
 
     static Stream<CatalogRow> listDependencies(CatalogSnapshot snapshot) {
@@ -38,11 +40,12 @@ final class DependencyRows {
                         .filter(relation -> relation.schema().equals(SYSTEM_SCHEMA))
                         .map(relation -> createMembership(ObjectIds.PG_CLASS, relation.oid())),
                 streamStoredViews(snapshot).map(view -> createRuleDependency(view, view.oid(), "i")),
-                streamStoredViews(snapshot).flatMap(view -> requireNonNull(view.view()).sources().values().stream()
-                        .map(source -> ObjectIds.forRelation(source.relationId()))
-                        .distinct()
-                        .sorted()
-                        .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))));
+                streamStoredViews(snapshot)
+                        .flatMap(view -> requireNonNull(view.view()).sources().values().stream()
+                                .map(source -> ObjectIds.forRelation(source.relationId()))
+                                .distinct()
+                                .sorted()
+                                .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))));
     }
 
     private static Stream<CatalogRelation> streamStoredViews(CatalogSnapshot snapshot) {
@@ -61,7 +64,8 @@ final class DependencyRows {
         return createDependency(ObjectIds.PG_REWRITE, getRuleOid(view), ObjectIds.PG_CLASS, relationOid, type);
     }
 
-    private static CatalogRow createDependency(long classOid, long objectOid, long referencedClassOid, long referencedOid, String type) {
+    private static CatalogRow createDependency(
+            long classOid, long objectOid, long referencedClassOid, long referencedOid, String type) {
         return new CatalogRow()
                 .withZeroDefaults()
                 .set("classid", classOid)

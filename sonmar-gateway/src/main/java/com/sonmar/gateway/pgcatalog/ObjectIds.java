@@ -45,7 +45,11 @@ final class ObjectIds {
             "pg_index",
             2610L,
             "pg_namespace",
-            PG_NAMESPACE, "pg_rewrite", PG_REWRITE, "pg_extension", PG_EXTENSION);
+            PG_NAMESPACE,
+            "pg_rewrite",
+            PG_REWRITE,
+            "pg_extension",
+            PG_EXTENSION);
     private static final long FIRST_SYSTEM_TABLE = 12_000;
     private static final long FIRST_USER_OBJECT = 16_384;
 

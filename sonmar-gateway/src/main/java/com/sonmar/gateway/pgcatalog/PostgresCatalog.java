@@ -1,7 +1,5 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.functions.format.TypeOids;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
@@ -9,6 +7,7 @@ import com.google.common.io.Resources;
 import com.sonmar.archive.Archive;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.gateway.system.SystemTable;
 import com.sonmar.gateway.system.SystemTables;
@@ -64,7 +63,8 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
             return rows;
         });
         typesByColumn.forEach((columnName, type) -> {
-            Column column = new Column(0, columnName, type.equals("regproc") ? TypeOids.REGPROC : SqlParser.parseType(type), true);
+            Column column = new Column(
+                    0, columnName, type.equals("regproc") ? TypeOids.REGPROC : SqlParser.parseType(type), true);
             table.addColumn(columnName, column.type(), row -> row.getValue(column));
         });
         systemTables.register(table);

@@ -1,19 +1,27 @@
 package com.sonmar.gateway.pgcatalog;
 
-import java.util.Set;
-import java.util.EnumSet;
-
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.TypeCategory;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The rows of {@code pg_type}: every scalar type and its array type. */
 final class TypeRows {
     /** The kinds whose input and output functions have an underscore after the type's name. */
-    private static final Set<TypeKind> SEPARATED_KINDS = EnumSet.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL, TypeKind.NUMERIC, TypeKind.UUID, TypeKind.JSON, TypeKind.JSONB);
+    private static final Set<TypeKind> SEPARATED_KINDS = EnumSet.of(
+            TypeKind.DATE,
+            TypeKind.TIME,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ,
+            TypeKind.INTERVAL,
+            TypeKind.NUMERIC,
+            TypeKind.UUID,
+            TypeKind.JSON,
+            TypeKind.JSONB);
 
     private TypeRows() {}
 
@@ -27,7 +35,9 @@ final class TypeRows {
     static Stream<CatalogRow> listTypes() {
         return Stream.concat(streamTypes(), Stream.of(TypeOids.NAME)).map(type -> {
             DataType element = type.elementType();
-            String functionPrefix = element != null ? "array_" : TypeOids.getTypeName(type) + (SEPARATED_KINDS.contains(type.kind()) ? "_" : "");
+            String functionPrefix = element != null
+                    ? "array_"
+                    : TypeOids.getTypeName(type) + (SEPARATED_KINDS.contains(type.kind()) ? "_" : "");
             return new CatalogRow()
                     .withZeroDefaults()
                     .set("oid", TypeOids.getOid(type))

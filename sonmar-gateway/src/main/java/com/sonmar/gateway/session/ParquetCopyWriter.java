@@ -1,18 +1,18 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.execution.batch.Batches;
-import com.sonmar.common.batch.BatchStream;
-import java.util.stream.IntStream;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.pgwire.ResultColumn;
-import com.sonmar.pgwire.Client;
-import com.sonmar.common.type.DataType;
-import java.util.List;
 import com.sonmar.archive.parquet.ParquetFileWriter;
-import java.util.ArrayList;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.Column;
-import java.util.Arrays;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.functions.format.CopyOptions;
+import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.ResultColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Sends the rows of COPY TO as one Parquet file, a row group at a time. */
 final class ParquetCopyWriter {

@@ -25,14 +25,16 @@ import org.jspecify.annotations.Nullable;
 enum SessionVariable {
     APPLICATION_NAME("application_name", "", value -> value),
     BYTEA_OUTPUT("bytea_output", "hex", allowOnly("hex")),
-    CHECK_FUNCTION_BODIES("check_function_bodies", "on", SessionVariable::parseBoolean), CLIENT_ENCODING("client_encoding", "UTF8", SessionVariable::parseEncoding),
+    CHECK_FUNCTION_BODIES("check_function_bodies", "on", SessionVariable::parseBoolean),
+    CLIENT_ENCODING("client_encoding", "UTF8", SessionVariable::parseEncoding),
     CLIENT_MIN_MESSAGES(
             "client_min_messages",
             "notice",
             allowOnly("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error")),
     DATE_STYLE("DateStyle", "ISO, MDY", SessionVariable::parseDateStyle),
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", allowOnly("heap")),
-    DEFAULT_TABLESPACE("default_tablespace", "", allowOnly("", "pg_default")), DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SessionVariable::parseIsolation),
+    DEFAULT_TABLESPACE("default_tablespace", "", allowOnly("", "pg_default")),
+    DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SessionVariable::parseIsolation),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SessionVariable::parseBoolean),
     /** Every positive value selects the shortest text that reads back exactly. */
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", allowOnly("1", "2", "3")),
@@ -76,11 +78,12 @@ enum SessionVariable {
             "standard_conforming_strings", "on", value -> allowOnly("on").apply(parseBoolean(value))),
     STATEMENT_TIMEOUT("statement_timeout", "0", SessionVariable::parseTimeout),
     SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "on", SessionVariable::parseBoolean),
-/** A commit always waits for a quorum, which meets every level. */
+    /** A commit always waits for a quorum, which meets every level. */
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", allowOnly("on", "off", "local", "remote_write", "remote_apply")),
     TIME_ZONE("TimeZone", "UTC", value -> SqlTimeZone.of(value).getName()),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", SessionVariable::parseIsolation),
-    TRANSACTION_READ_ONLY("transaction_read_only", "off", SessionVariable::parseBoolean), XML_OPTION("xmloption", "content", allowOnly("content", "document"));
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", SessionVariable::parseBoolean),
+    XML_OPTION("xmloption", "content", allowOnly("content", "document"));
 
     /** The variables that ParameterStatus messages report. */
     static final List<SessionVariable> REPORTED = List.of(

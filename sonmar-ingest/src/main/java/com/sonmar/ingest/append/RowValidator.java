@@ -62,13 +62,18 @@ public final class RowValidator {
 
     /** Returns the size of the elements of a row's value, or 0 if that is no array. */
     public static long getArrayBytes(Vector column, int row) {
-        return column instanceof ObjectVector && column.getObject(row) instanceof List<?> elements ? ObjectVector.estimateSize(elements) : 0;
+        return column instanceof ObjectVector && column.getObject(row) instanceof List<?> elements
+                ? ObjectVector.estimateSize(elements)
+                : 0;
     }
 
     /** It tests one value, so that a column of numbers stays unboxed. */
     private static boolean hasArrays(Vector column) {
         return column instanceof ObjectVector
-                && IntStream.range(0, column.size()).filter(row -> !column.isNull(row)).limit(1).anyMatch(row -> getArrayBytes(column, row) > 0);
+                && IntStream.range(0, column.size())
+                        .filter(row -> !column.isNull(row))
+                        .limit(1)
+                        .anyMatch(row -> getArrayBytes(column, row) > 0);
     }
 
     /** Returns the size of a value of {@code column}, beside the bytes of a string. */
@@ -97,7 +102,10 @@ public final class RowValidator {
     private void checkRowSizes(Batch rows) {
         long upperBound = FIXED_VALUE_BYTES;
         for (Vector column : rows.columns()) {
-            upperBound += OBJECT_VALUE_BYTES + (column instanceof BinaryVector values ? values.data().length : hasArrays(column) ? column.getSizeInBytes() : 0L);
+            upperBound += OBJECT_VALUE_BYTES
+                    + (column instanceof BinaryVector values
+                            ? values.data().length
+                            : hasArrays(column) ? column.getSizeInBytes() : 0L);
         }
         long[] sizes = upperBound > InputRows.MAX_ROW_BYTES ? getRowSizes(rows) : new long[0];
         for (int row = 0; row < sizes.length; row++) {

@@ -1,8 +1,5 @@
 package com.sonmar.ingest.format;
 
-import java.util.Set;
-import java.util.StringJoiner;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -21,6 +18,8 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -176,10 +175,16 @@ final class JsonLinesReader implements RowReader {
             String text = parser.getText();
             if (token == JsonToken.VALUE_NULL) {
                 literal.add("NULL");
-            } else if (isAccepted(elementType.kind(), token) && (!DATE_KINDS.contains(elementType.kind()) || ISO_DATE.matcher(text).lookingAt())) {
+            } else if (isAccepted(elementType.kind(), token)
+                    && (!DATE_KINDS.contains(elementType.kind())
+                            || ISO_DATE.matcher(text).lookingAt())) {
                 literal.add('"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
             } else {
-                throw assembler.toValueError(SqlState.INVALID_TEXT_REPRESENTATION, field, text, "this JSON " + describeToken(token) + " is not a valid element of type " + elementType);
+                throw assembler.toValueError(
+                        SqlState.INVALID_TEXT_REPRESENTATION,
+                        field,
+                        text,
+                        "this JSON " + describeToken(token) + " is not a valid element of type " + elementType);
             }
         }
         return literal.toString();

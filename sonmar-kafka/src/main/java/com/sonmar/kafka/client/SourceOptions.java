@@ -22,19 +22,24 @@ public record SourceOptions(Map<String, String> values) {
     private static final String ADDRESS = "[\\w.:\\[\\]-]+";
 
     /** An invalid value of these may be or hold a credential, so it is not quoted. */
-    private static final Set<String> SENSITIVE_NAMES =
-            Set.of("connector_url", "connector_authorization", "database_url", "database_password");
+    private static final Set<String> SENSITIVE_NAMES = Set.of(
+            "connector_url",
+            "connector_authorization",
+            "database_url",
+            "database_password",
+            "schema_registry",
+            "schema_registry_authorization");
 
     /** The options of the check of a Debezium source's connector and database. */
-    public static final Set<String> CHECK_NAMES = ImmutableSet.<String>builder()
-            .addAll(SENSITIVE_NAMES)
-            .add("checked", "source_table")
-            .build();
+    public static final Set<String> CHECK_NAMES = ImmutableSet.of(
+            "connector_url", "connector_authorization", "database_url", "database_password", "checked", "source_table");
 
     private static final Map<String, Rule> RULES = ImmutableMap.<String, Rule>builder()
             .put("brokers", new Rule(null, ".+", "HOST:PORT pairs"))
             .put("topic", new Rule(null, "[\\w.-]+", "a topic name"))
-            .put("format", new Rule("json", "json|debezium", "json or debezium"))
+            .put("format", new Rule("json", "json|debezium|avro", "json, debezium or avro"))
+            .put("schema_registry", new Rule("", "https?://" + ADDRESS + "(?:/[\\w.~%-]+)*/?", "http[s]://HOST:PORT"))
+            .put("schema_registry_authorization", new Rule("", ClientSecrets.REFERENCE.pattern(), "${secret:FILE}"))
             .put("tasks", new Rule("4", "[1-9]\\d?", "1 to 99"))
             .put(
                     "start",
@@ -81,6 +86,12 @@ public record SourceOptions(Map<String, String> values) {
                     throw SqlState.INVALID_PARAMETER_VALUE.toException("option %s needs format = 'debezium'", name);
                 }
             }
+        }
+        if ("avro".equalsIgnoreCase(values.get("format"))
+                ? !values.containsKey("schema_registry")
+                : values.keySet().stream().anyMatch(name -> name.startsWith("schema_registry"))) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "format = 'avro' and the option schema_registry need each other");
         }
         for (var entry : RULES.entrySet()) {
             Rule rule = entry.getValue();

@@ -1,13 +1,12 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.functions.format.CopyOptions;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.sql.algebra.RelationFactory;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
@@ -50,7 +49,9 @@ final class BindContext {
             @Nullable String literalTimeZone) {
         namedRelations = new NamedRelations(tables);
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
-        createsTable = statement.syntax() instanceof StatementNode.CreateTableAsNode || (statement.syntax() instanceof StatementNode.CopyToNode copy && CopyOptionsBinder.bind(copy.options()).format() == CopyOptions.Format.PARQUET);
+        createsTable = statement.syntax() instanceof StatementNode.CreateTableAsNode
+                || (statement.syntax() instanceof StatementNode.CopyToNode copy
+                        && CopyOptionsBinder.bind(copy.options()).format() == CopyOptions.Format.PARQUET);
         hasShape = statement.shape() != null && literalTimeZone == null;
 
         hintedUnions = new HintedUnions(statement.impliedHintRanges(), namedRelations);

@@ -71,9 +71,11 @@ final class Coercions {
     }
 
     Expression createCall(String name, List<Expression> arguments) {
-        if (getTypes(arguments).equals(List.of(TypeOids.REGPROC, DataType.INTEGER)) && (name.equals("=") || name.equals("<>"))) {
+        if (getTypes(arguments).equals(List.of(TypeOids.REGPROC, DataType.INTEGER))
+                && (name.equals("=") || name.equals("<>"))) {
             // Clients compare it with 0, which is "-". No other function OID is known.
-            return createCall(name, List.of(arguments.getFirst(), sqlFunctions.inlineCall("regproc", arguments.subList(1, 2))));
+            return createCall(
+                    name, List.of(arguments.getFirst(), sqlFunctions.inlineCall("regproc", arguments.subList(1, 2))));
         }
         ResolvedFunction function = FunctionResolver.resolve(name, getTypes(arguments));
         if (arguments.stream().anyMatch(argument -> argument.type().kind().isOidAlias())

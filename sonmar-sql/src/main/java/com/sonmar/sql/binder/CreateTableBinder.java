@@ -1,7 +1,5 @@
 package com.sonmar.sql.binder;
 
-import java.util.Objects;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -31,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -45,13 +44,9 @@ final class CreateTableBinder {
     private static final String OPERATION_FIELD = "_op";
 
     private static final Set<TypeKind> QUERY_ONLY_KINDS = Set.of(
-            TypeKind.JSON,
-            TypeKind.OID,
-            TypeKind.REGCLASS,
-            TypeKind.REGTYPE,
-            TypeKind.REGNAMESPACE,
-            TypeKind.REGROLE);
-    private static final Set<TypeKind> INEXACT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB, TypeKind.INTERVAL, TypeKind.ARRAY);
+            TypeKind.JSON, TypeKind.OID, TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGROLE);
+    private static final Set<TypeKind> INEXACT_KINDS =
+            Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB, TypeKind.INTERVAL, TypeKind.ARRAY);
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
     private final CreateTableNode node;
@@ -78,7 +73,8 @@ final class CreateTableBinder {
             columns.add(new BoundStatement.OutputColumn(output.name(), type));
             values.add(Expressions.cast(inputs.get(index), type));
         }
-        return new BoundStatement.Query(new PlanNode.Project(query.plan(), values), columns, query.parameters(), query.cutHint());
+        return new BoundStatement.Query(
+                new PlanNode.Project(query.plan(), values), columns, query.parameters(), query.cutHint());
     }
 
     static BoundStatement.CreateTable bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
@@ -98,9 +94,7 @@ final class CreateTableBinder {
         TableDefinition table = new CreateTableBinder(
                         new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options()))
                 .defineTable();
-        PlanNode rows = node.withData()
-                ? stored.plan()
-                : new PlanNode.Values(table.getColumnTypes(), List.of());
+        PlanNode rows = node.withData() ? stored.plan() : new PlanNode.Values(table.getColumnTypes(), List.of());
         return new BoundStatement.CreateTable(
                 table,
                 node.ifNotExists(),
@@ -282,8 +276,12 @@ final class CreateTableBinder {
 
     static void checkColumnType(Identifier name, DataType type) {
         DataType scalarType = Objects.requireNonNullElse(type.elementType(), type);
-        boolean isStorableArray = type.getLowerBound() == 1 && scalarType.kind() != TypeKind.INTERVAL && scalarType.kind() != TypeKind.JSONB;
-        if (QUERY_ONLY_KINDS.contains(scalarType.kind()) || TypeOids.isCatalogString(scalarType) || (type.kind() == TypeKind.ARRAY && !isStorableArray)) {
+        boolean isStorableArray = type.getLowerBound() == 1
+                && scalarType.kind() != TypeKind.INTERVAL
+                && scalarType.kind() != TypeKind.JSONB;
+        if (QUERY_ONLY_KINDS.contains(scalarType.kind())
+                || TypeOids.isCatalogString(scalarType)
+                || (type.kind() == TypeKind.ARRAY && !isStorableArray)) {
             throw SqlException.forUnsupported(
                     name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
         }

@@ -1,7 +1,5 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.sql.syntax.FromItem;
-import com.sonmar.functions.format.TypeOids;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
@@ -16,6 +14,7 @@ import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expression.Logical;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ArrayComparison;
 import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
@@ -38,6 +37,7 @@ import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.ExpressionNode.Subscript;
 import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.WindowNode;
 import java.util.ArrayList;
@@ -171,9 +171,14 @@ final class ExpressionBinder {
             return field.value();
         }
         if (column.name().equals("tableoid") && findCatalogTable(column.qualifier()) instanceof Scope.Table table) {
-            return context.getSqlFunctions().inlineCall("catalog.tableoid", List.of(
-                    new Expression.Constant(Value.ofText(requireNonNull(table.reference()).name())),
-                    new Expression.IsNull(table.fields().getFirst().value())));
+            return context.getSqlFunctions()
+                    .inlineCall(
+                            "catalog.tableoid",
+                            List.of(
+                                    new Expression.Constant(Value.ofText(
+                                            requireNonNull(table.reference()).name())),
+                                    new Expression.IsNull(
+                                            table.fields().getFirst().value())));
         }
         String qualifier = column.qualifier();
         String name = qualifier == null ? "\"" + column.name() + "\"" : qualifier + "." + column.name();
@@ -269,14 +274,22 @@ final class ExpressionBinder {
 
     /** Returns the table of pg_catalog that has {@code qualifier}, or that is the only table. */
     private Scope.@Nullable Table findCatalogTable(@Nullable String qualifier) {
-        Scope.Table table = qualifier != null ? scope.findTable(qualifier) : scope.tables().size() == 1 ? scope.tables().getFirst() : null;
-        return table != null && table.reference() instanceof FromItem.TableReference reference && reference.name().startsWith("pg_") && context.getNamedRelations().isSystemTable(reference) ? table : null;
+        Scope.Table table = qualifier != null
+                ? scope.findTable(qualifier)
+                : scope.tables().size() == 1 ? scope.tables().getFirst() : null;
+        return table != null
+                        && table.reference() instanceof FromItem.TableReference reference
+                        && reference.name().startsWith("pg_")
+                        && context.getNamedRelations().isSystemTable(reference)
+                ? table
+                : null;
     }
 
     private Expression bindSubscript(Subscript subscript) {
         Expression array = bind(subscript.operand());
         if (array.type().equals(TypeOids.NAME)) {
-            return context.getSqlFunctions().inlineCall("catalog.name_character", List.of(array, bind(subscript.index())));
+            return context.getSqlFunctions()
+                    .inlineCall("catalog.name_character", List.of(array, bind(subscript.index())));
         }
         if (array.type().kind() == TypeKind.JSONB) {
             return coercions.createCall(

@@ -1,10 +1,5 @@
 package com.sonmar.sql.binder;
 
-import java.util.Set;
-import com.sonmar.sql.syntax.Identifier;
-import com.sonmar.functions.format.CopyOptions;
-import java.util.HashSet;
-
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
@@ -14,12 +9,14 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OutputColumn;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.StatementNode;
@@ -30,8 +27,10 @@ import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
 import com.sonmar.sql.syntax.StatementNode.DeleteNode;
 import com.sonmar.sql.syntax.StatementNode.InsertNode;
 import com.sonmar.sql.syntax.StatementNode.UpdateNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +96,7 @@ public final class StatementBinder {
             case StatementNode.ReturningNode returning -> bindWrite(returning.write(), returning.items());
             case StatementNode.MergeNode merge -> new MergeBinder(context, merge).bindMerge();
             case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
-            case CopyToNode copy ->
-                bindCopyTo(copy);
+            case CopyToNode copy -> bindCopyTo(copy);
             case CreateTableNode create ->
                 resolveNewName(new BoundStatement.CreateTable(
                         new CreateTableBinder(create).bind(), create.ifNotExists(), null, create.defaults()));

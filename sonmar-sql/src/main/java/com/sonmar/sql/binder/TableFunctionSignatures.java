@@ -46,7 +46,9 @@ final class TableFunctionSignatures {
             "string_to_table",
             "json_each",
             "json_each_text",
-            "pg_get_keywords", "pg_options_to_table", CUT_OFFSETS);
+            "pg_get_keywords",
+            "pg_options_to_table",
+            CUT_OFFSETS);
     /** The scalar function "NAME rows" returns the rows of each of these as an array. */
     private static final Set<String> UNNESTED_NAMES = Set.of(
             "regexp_matches",
@@ -112,7 +114,8 @@ final class TableFunctionSignatures {
                     "json_array_elements",
                     "json_array_elements_text" -> List.of("value");
             case "jsonb_each", "jsonb_each_text", "json_each", "json_each_text" -> List.of("key", "value");
-            case "pg_get_keywords" -> List.of("word"); case "pg_options_to_table" -> List.of("option_name", "option_value");
+            case "pg_get_keywords" -> List.of("word");
+            case "pg_options_to_table" -> List.of("option_name", "option_value");
             default ->
                 Collections.nCopies(
                         columnCount,
@@ -145,7 +148,13 @@ final class TableFunctionSignatures {
                                 coercions.createCall(call.name() + " rows", arguments)));
             case "pg_options_to_table" -> {
                 SqlFunctions functions = binder.getEnvironment().context().getSqlFunctions();
-                yield resolveSignature(coercions, call, "unnest", List.of(functions.inlineCall("catalog.option_names", arguments), functions.inlineCall("catalog.option_values", arguments)));
+                yield resolveSignature(
+                        coercions,
+                        call,
+                        "unnest",
+                        List.of(
+                                functions.inlineCall("catalog.option_names", arguments),
+                                functions.inlineCall("catalog.option_values", arguments)));
             }
             case "pg_get_keywords" ->
                 resolveSignature(

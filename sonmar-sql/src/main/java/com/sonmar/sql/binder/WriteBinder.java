@@ -1,7 +1,5 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.functions.format.CopyOptions;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
@@ -15,6 +13,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.VolatileCallBinder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Constant;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;

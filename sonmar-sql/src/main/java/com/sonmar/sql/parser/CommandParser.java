@@ -62,7 +62,8 @@ final class CommandParser {
                 yield new Command.NoOperation("UNLISTEN");
             }
             case "analyze", "analyse" -> parseMaintenance("ANALYZE");
-            case "vacuum" -> parseMaintenance("VACUUM"); case "lock" -> parseLock();
+            case "vacuum" -> parseMaintenance("VACUUM");
+            case "lock" -> parseLock();
             case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.net.PortRange;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,6 +41,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
@@ -263,6 +265,15 @@ final class KafkaBroker implements AutoCloseable {
                     record, (_, failure) -> Optional.ofNullable(failure).ifPresent(failures::add)));
         }
         assertThat(failures).isEmpty();
+    }
+
+    void sendBytes(String topic, int partition, byte[]... values) {
+        try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", getAddress()), new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (byte[] value : values) {
+                Futures.getResult(producer.send(new ProducerRecord<>(topic, partition, null, value)));
+            }
+        }
     }
 
     void sendValues(String topic, int partition, String... values) {

@@ -6,16 +6,19 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.CharMatcher;
 import com.sonmar.testing.SqlClient;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -85,6 +88,56 @@ class KafkaSourceTest extends KafkaFixture {
         assertThat(queryText("SELECT kafka_offset, sqlstate FROM " + name + "_errors ORDER BY 1"))
                 .isEqualTo(expectedErrors);
         assertRejectedCountIsExact(name);
+    }
+
+    @Test
+    void avroRecordsWaitForTheRegistryAndInvalidOnesAreKept() throws Exception {
+        String schema = """
+                {"type": "record", "name": "Sale", "fields": [{"name": "id", "type": "long"}%s]}""";
+        List<Schema> schemas = Stream.of("", """
+                , {"name": "at", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+                {"name": "day", "type": {"type": "int", "logicalType": "date"}},
+                {"name": "amount", "type": {"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 2}},
+                {"name": "ratio", "type": "double"}, {"name": "image", "type": "bytes"},
+                {"name": "tags", "type": {"type": "array", "items": ["null", "string"]}},
+                {"name": "details", "type": {"type": "map", "values": "int"}}""", """
+                , {"name": "tags", "type": {"type": "array", "items": "null"}}""")
+                .map(fields -> new Schema.Parser().parse(schema.formatted(fields)))
+                .toList();
+        createTableAndTopic(
+                "sales",
+                "id bigint, at timestamptz, day date, amount numeric(9,2), ratio float8, image bytea, tags text[], details jsonb");
+        Path secret = Files.writeString(secretDirectory.resolve("registry"), "Bearer expired");
+        try (AvroRegistry registry = new AvroRegistry(schemas, "Bearer valid")) {
+            ByteBuffer bytes = ByteBuffer.wrap(new byte[] {-1, 0});
+            broker.sendBytes(
+                    "sales",
+                    0,
+                    registry.encodeRecord(0, 1L),
+                    registry.encodeRecord(
+                            1, 2L, -1L, 19_782, bytes, Double.NaN, bytes, Arrays.asList("é", null), Map.of("a", 1)),
+                    "{}".getBytes(StandardCharsets.UTF_8),
+                    new byte[] {0, 0, 0, 0, 9, 2},
+                    new byte[] {0, 0, 0, 0, 1, 2},
+                    new byte[] {0, 0, 0, 0, 0, 2, 2},
+                    new byte[] {0, 0, 0, 0, 2, 2, -2, -1, -1, -1, -1, 127},
+                    registry.encodeRecord(0, 3L));
+            createSource(
+                    "sales",
+                    ", format = 'avro', schema_registry = '%s', schema_registry_authorization = '${secret:registry}'"
+                            .formatted(registry.getUrl()));
+            waitUntilTrue(
+                    "SELECT bool_or(error LIKE '%status 401%' AND record_count = 0) FROM sonmar.kafka_tasks WHERE source_name = 'sales'");
+            Files.writeString(secret, "Bearer valid");
+            waitForRecords("sales", 8);
+        }
+
+        assertThat(
+                        queryText(
+                                "SELECT concat_ws(' ', id, at, day, amount, ratio, image, tags, details) FROM sales ORDER BY id"))
+                .isEqualTo("1; 2 1969-12-31 23:59:59.999999+00 2024-02-29 -2.56 NaN \\xff00 {é,NULL} {\"a\": 1}; 3");
+        assertThat(queryText("SELECT reason FROM sales_errors WHERE sqlstate = '22P03' ORDER BY kafka_offset"))
+                .containsSubsequence("zero byte", "no schema 9", "ends before", "bytes follow", "values exceed");
     }
 
     @Test

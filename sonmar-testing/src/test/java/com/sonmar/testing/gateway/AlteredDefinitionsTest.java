@@ -1,7 +1,5 @@
 package com.sonmar.testing.gateway;
 
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.testing.TestCluster;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;

@@ -1,12 +1,11 @@
 package com.sonmar.testing.gateway;
 
-import com.sonmar.testing.SqlClient;
-import java.net.URI;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import com.sonmar.testing.operations.OutsidePrograms;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -124,20 +123,30 @@ class ClientCompatibilityTest {
     @Test
     @OutsidePrograms.Required
     void servesAdbcAndPolars() throws Exception {
-        assertThat(SERVERS.compareObservations(url -> runProgram("../../test-clients/bin/python", findScript("arrow_clients.py"), url)))
+        assertThat(SERVERS.compareObservations(
+                        url -> runProgram("../../test-clients/bin/python", findScript("arrow_clients.py"), url)))
                 .contains("Order Lines_pkey", "[(5,)]");
     }
 
     @Test
     @OutsidePrograms.Required
     void exportsParquetThatPyArrowReads() throws Exception {
-        String query = "SELECT n, n * 1.5 AS half, 'row ' || n AS label, ARRAY[n] AS ids, NULL::date AS day FROM generate_series(1, 200000) n";
-        runProgram(OutsidePrograms.findOnPath("psql").getPath(), "--no-psqlrc", "--command",
-                "\\copy (" + query + ") TO 'rows.parquet' (FORMAT parquet)", SERVERS.getSonmarUrl());
+        String query =
+                "SELECT n, n * 1.5 AS half, 'row ' || n AS label, ARRAY[n] AS ids, NULL::date AS day FROM generate_series(1, 200000) n";
+        runProgram(
+                OutsidePrograms.findOnPath("psql").getPath(),
+                "--no-psqlrc",
+                "--command",
+                "\\copy (" + query + ") TO 'rows.parquet' (FORMAT parquet)",
+                SERVERS.getSonmarUrl());
 
-        assertThat(runProgram("../../test-clients/bin/python", "-c",
-                "import pyarrow.parquet as p; f = p.ParquetFile('rows.parquet'); t = f.read(); print(f.num_row_groups > 1, t.num_rows, t.to_pylist()[-1])"))
-                .contains("True 200000 {'n': 200000, 'half': Decimal('300000.0'), 'label': 'row 200000', 'ids': '{200000}', 'day': None}");
+        assertThat(
+                        runProgram(
+                                "../../test-clients/bin/python",
+                                "-c",
+                                "import pyarrow.parquet as p; f = p.ParquetFile('rows.parquet'); t = f.read(); print(f.num_row_groups > 1, t.num_rows, t.to_pylist()[-1])"))
+                .contains(
+                        "True 200000 {'n': 200000, 'half': Decimal('300000.0'), 'label': 'row 200000', 'ids': '{200000}', 'day': None}");
     }
 
     @Test
@@ -155,15 +164,26 @@ class ClientCompatibilityTest {
                     CREATE OR REPLACE VIEW report AS TABLE cheap; GRANT SELECT ON report TO analyst""");
             try {
                 // The other tables have options that PostgreSQL lacks.
-                runProgram(OutsidePrograms.findOnPath("pg_dump").getPath(), "--exclude-schema=public", "--file=dump.sql", SERVERS.getSonmarUrl());
+                runProgram(
+                        OutsidePrograms.findOnPath("pg_dump").getPath(),
+                        "--exclude-schema=public",
+                        "--file=dump.sql",
+                        SERVERS.getSonmarUrl());
             } finally {
                 sonmar.execute("DROP SCHEMA shop CASCADE");
             }
         }
-        runProgram(OutsidePrograms.findOnPath("psql").getPath(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql", restoredUrl);
+        runProgram(
+                OutsidePrograms.findOnPath("psql").getPath(),
+                "--no-psqlrc",
+                "--set=ON_ERROR_STOP=1",
+                "--file=dump.sql",
+                restoredUrl);
 
         try (SqlClient restored = new SqlClient(ComparedServers.openConnection(restoredUrl))) {
-            assertThat(restored.queryRows("SELECT i.*, has_table_privilege('analyst', 'shop.report', 'SELECT') FROM shop.items i JOIN shop.report USING (id)"))
+            assertThat(
+                            restored.queryRows(
+                                    "SELECT i.*, has_table_privilege('analyst', 'shop.report', 'SELECT') FROM shop.items i JOIN shop.report USING (id)"))
                     .containsExactly(List.of("1", "{a,\"b c\"}", "1.50", "t"));
             restored.assertFails("23505", "INSERT INTO shop.items VALUES (2, NULL, 0)");
         }
@@ -171,16 +191,20 @@ class ClientCompatibilityTest {
 
     @Test
     void servesPostgresFdw() throws Exception {
-        String query = "SELECT channel, sum(amount), count(*) FROM %s.events WHERE event_time > '2024-03-05' GROUP BY 1 ORDER BY 1";
+        String query =
+                "SELECT channel, sum(amount), count(*) FROM %s.events WHERE event_time > '2024-03-05' GROUP BY 1 ORDER BY 1";
         try (SqlClient postgres = new SqlClient(ComparedServers.openConnection(SERVERS.getPostgresUrl()))) {
             postgres.execute("""
                     BEGIN; CREATE SCHEMA remote; CREATE EXTENSION postgres_fdw SCHEMA remote;
                     CREATE SERVER sonmar FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'sonmar');
-                    CREATE USER MAPPING FOR sonmar SERVER sonmar OPTIONS (user 'sonmar'); IMPORT FOREIGN SCHEMA public FROM SERVER sonmar INTO remote"""
-                    .formatted(URI.create(SERVERS.getSonmarUrl()).getPort()));
+                    CREATE USER MAPPING FOR sonmar SERVER sonmar OPTIONS (user 'sonmar'); IMPORT FOREIGN SCHEMA public FROM SERVER sonmar INTO remote""".formatted(URI.create(SERVERS.getSonmarUrl()).getPort()));
 
-            assertThat(postgres.queryRows(query.formatted("remote"))).hasSize(4).isEqualTo(postgres.queryRows(query.formatted("public")));
-            assertThat(postgres.queryValue("UPDATE remote.\"Order Lines\" SET note = 'changed' WHERE line = 1 RETURNING note")).isEqualTo("changed");
+            assertThat(postgres.queryRows(query.formatted("remote")))
+                    .hasSize(4)
+                    .isEqualTo(postgres.queryRows(query.formatted("public")));
+            assertThat(postgres.queryValue(
+                            "UPDATE remote.\"Order Lines\" SET note = 'changed' WHERE line = 1 RETURNING note"))
+                    .isEqualTo("changed");
             postgres.execute("ROLLBACK");
         }
     }

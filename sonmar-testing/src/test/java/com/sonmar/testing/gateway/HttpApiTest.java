@@ -88,8 +88,11 @@ class HttpApiTest {
             assertError(sendEvents("lists", row), 400, "22P02");
         }
 
-        assertThat(MAPPER.readTree(sendQuery(Map.of("sql", "DELETE FROM lists RETURNING *")).body()).get("rows"))
-                .hasToString("[[[\"a,\\\"b\\\\\",null,\"NULL\"],[\"2024-02-29\"],\"1 day 02:00:00\",\"12:00:01\",\"1.50\"]]");
+        assertThat(MAPPER.readTree(sendQuery(Map.of("sql", "DELETE FROM lists RETURNING *"))
+                                .body())
+                        .get("rows"))
+                .hasToString(
+                        "[[[\"a,\\\"b\\\\\",null,\"NULL\"],[\"2024-02-29\"],\"1 day 02:00:00\",\"12:00:01\",\"1.50\"]]");
         assertThat(cluster.queryRows("TABLE lists")).isEmpty();
     }
 

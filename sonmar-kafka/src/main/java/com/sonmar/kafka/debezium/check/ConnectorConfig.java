@@ -1,24 +1,20 @@
 package com.sonmar.kafka.debezium.check;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.kafka.client.HttpFetcher;
+import java.io.CharConversionException;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** A connector's settings. They include its credentials, so only the values of the settings that this class names are ever quoted. */
 final class ConnectorConfig {
     private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
-    private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
     /** The REST API does not show a worker's defaults, so the connector must set its own converters. */
     private static final List<Requirement> REQUIREMENTS = List.of(
@@ -63,34 +58,17 @@ final class ConnectorConfig {
 
     /** @param authorization the value of that HTTP header */
     static ConnectorConfig fetchConfig(String connectorUrl, @Nullable String authorization, Duration timeout) {
-        // The client's errors can quote the header, and the parser's the response.
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(connectorUrl + "/config"));
-            if (authorization != null) {
-                request.header("Authorization", authorization);
-            }
-            HttpResponse<byte[]> response;
-            try {
-                response = client.sendAsync(
-                                request.build(),
-                                HttpResponse.BodyHandlers.limiting(
-                                        HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES))
-                        .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-            } finally {
-                client.shutdownNow();
-            }
+        try {
+            HttpResponse<byte[]> response = HttpFetcher.fetchResponse(connectorUrl + "/config", authorization, timeout);
             if (response.statusCode() != 200) {
                 throw toFetchError(connectorUrl, "HTTP status " + response.statusCode());
             }
             return new ConnectorConfig(new ObjectMapper().readTree(response.body()));
-        } catch (ExecutionException e) {
-            throw toFetchError(
-                    connectorUrl,
-                    e.getCause() instanceof Throwable cause ? cause.getClass().getSimpleName() : "no reply");
-        } catch (IOException | TimeoutException | IllegalArgumentException e) {
+        } catch (JsonProcessingException | CharConversionException e) {
+            // The parser's errors can quote the response.
             throw toFetchError(connectorUrl, e.getClass().getSimpleName());
-        } catch (InterruptedException e) {
-            throw Futures.toCancellation(e);
+        } catch (IOException e) {
+            throw toFetchError(connectorUrl, String.valueOf(e.getMessage()));
         }
     }
 

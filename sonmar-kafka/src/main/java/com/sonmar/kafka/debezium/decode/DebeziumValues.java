@@ -1,7 +1,5 @@
 package com.sonmar.kafka.debezium.decode;
 
-import com.sonmar.common.type.DataType;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -102,18 +101,24 @@ final class DebeziumValues {
         boolean hasDocuments = elementSchema.path("name").asText().equals("io.debezium.data.Json");
         for (JsonNode element : array) {
             elements.add(
-                    element.isNull() || hasDocuments ? element : convertWithSchema(toElementColumn(column), element, elementSchema));
+                    element.isNull() || hasDocuments
+                            ? element
+                            : convertWithSchema(toElementColumn(column), element, elementSchema));
         }
         return elements;
     }
 
     /** The elements of an array in a {@code jsonb} column are converted for that column. */
     private static Column toElementColumn(Column column) {
-        return column.type().elementType() instanceof DataType type ? new Column(column.id(), column.name(), type, true) : column;
+        return column.type().elementType() instanceof DataType type
+                ? new Column(column.id(), column.name(), type, true)
+                : column;
     }
 
     private static JsonNode convertWithoutSchema(Column column, JsonNode value) {
-        checkArgument(column.type().elementType() == null, "an array needs its schema; set schemas.enable=true for value.converter");
+        checkArgument(
+                column.type().elementType() == null,
+                "an array needs its schema; set schemas.enable=true for value.converter");
         TypeKind kind = column.type().kind();
         boolean isAmbiguous = switch (kind) {
             case TIMESTAMP, TIMESTAMPTZ -> value.isNumber();
