@@ -23,6 +23,9 @@ final class JvmOptions {
     /** A worker's heap and off-heap budget together leave a fifth of its host to the JVM's own memory and the page cache. */
     private static final double WORKER_HEAP_SHARE_OF_HOST = 0.79 / (1 + WORKER_OFF_HEAP_RATIO);
 
+    /** A node with a host's memory trades some of it for fewer collections. */
+    private static final int HOST_YOUNG_FACTOR = 2;
+
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--add-modules=jdk.incubator.vector",
@@ -87,7 +90,8 @@ final class JvmOptions {
         }
         options.addAll(listRoleOptions(role));
         if (hasDefaultHeap && overrides.stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
-            options.addAll(limitYoungGeneration(getProfile(role).maxYoungMib(), heapMib));
+            options.addAll(limitYoungGeneration(
+                    getProfile(role).maxYoungMib(), heapMib, "-XX:InitialHeapSize=" + heapMib + "m"));
         }
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (cluster.isOversubscribed()) {
@@ -126,6 +130,10 @@ final class JvmOptions {
         options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
         options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
         options.addAll(listRoleOptions(role));
+        options.addAll(limitYoungGeneration(
+                HOST_YOUNG_FACTOR * profile.maxYoungMib(),
+                profile.maxHeapMib(),
+                String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.3f", heapPercent)));
         // The metadata role needs the optimizing compiler for TLS.
         options.add("-XX:TieredStopAtLevel=4");
         return options;
@@ -141,15 +149,13 @@ final class JvmOptions {
 
     /**
      * Only the pages that a JVM has touched are resident. G1 takes young regions from the top of the committed heap, so they stay
-     * the same pages only if all of it is committed from the start.
+     * the same pages only if all of it is committed from the start. A heap that G1 sizes itself also stays so small that it is collected
+     * many times a second.
      */
-    private static List<String> limitYoungGeneration(long maxYoungMib, long heapMib) {
+    private static List<String> limitYoungGeneration(long maxYoungMib, long heapMib, String initialHeapOption) {
         return maxYoungMib >= heapMib / 2
                 ? List.of()
-                : List.of(
-                        "-XX:InitialHeapSize=" + heapMib + "m",
-                        "-XX:MaxHeapFreeRatio=100",
-                        "-XX:MaxNewSize=" + maxYoungMib + "m");
+                : List.of(initialHeapOption, "-XX:MaxHeapFreeRatio=100", "-XX:MaxNewSize=" + maxYoungMib + "m");
     }
 
     private static List<String> listRoleOptions(Role role) {

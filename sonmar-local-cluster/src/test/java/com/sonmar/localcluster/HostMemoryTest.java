@@ -3,6 +3,7 @@ package com.sonmar.localcluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.memory.MemorySettings;
+import com.sonmar.metadata.Role;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,5 +35,15 @@ class HostMemoryTest {
         double offHeapFraction = Double.parseDouble(properties.getProperty(MemorySettings.OFF_HEAP_FRACTION.key()));
 
         assertThat(heapPercent * (1 + offHeapFraction)).isLessThanOrEqualTo(80);
+    }
+
+    @Test
+    void logNodeStartsWithItsWholeHeapAndABoundedYoungGeneration() {
+        assertThat(JvmOptions.createHostOptions(List.of(Role.LOG), Role.LOG))
+                .contains(
+                        "-XX:MaxRAMPercentage=55.000",
+                        "-XX:InitialRAMPercentage=55.000",
+                        "-XX:MaxHeapFreeRatio=100",
+                        "-XX:MaxNewSize=512m");
     }
 }
