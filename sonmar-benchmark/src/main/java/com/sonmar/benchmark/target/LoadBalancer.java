@@ -14,6 +14,9 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +29,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads requests over the gateways that pass a health check. A request that fails on a gateway that then does not pass
+ * Sends each request to the healthy gateway with the fewest pending ones. A request that fails on a gateway that then does not pass
  * it, or is still running there, is sent again to another one, and its latency includes both attempts. A gateway that still
  * answers requests is only busy: a late check does not count against it, and its requests are not canceled.
  */
@@ -125,8 +128,9 @@ public final class LoadBalancer implements Target, AutoCloseable {
     private Backend selectBackend() {
         List<Backend> healthy =
                 backends.stream().filter(backend -> backend.isHealthy).toList();
-        List<Backend> candidates = healthy.isEmpty() ? backends : healthy;
-        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+        List<Backend> candidates = new ArrayList<>(healthy.isEmpty() ? backends : healthy);
+        Collections.shuffle(candidates, ThreadLocalRandom.current());
+        return Collections.min(candidates, Comparator.comparingInt(backend -> backend.pendingRequests.size()));
     }
 
     private static final class Backend {
