@@ -17,4 +17,9 @@ The benchmark's balancer canceled every pending request and reconnected. The log
 | | A late check counts only if the gateway has answered nothing else for 750 ms | Chosen. Failed requests also share one check, where each had made its own. |
 
 Against two stub servers, the balancer moved no request from one whose health check hung, left a paused one after 1,035 ms, and lost no request to a killed one.
-**The run at 3M changes a second was not repeated.**
+
+## Writes during a later storm
+
+In a later cold start at 3M changes a second, no gateway left service, but writes fell 55 s behind. In one gateway's profile of that minute, logins took 15 of 113 core-seconds, the compiler 29 and writes 9, against 20 in the next minute.
+**46% of the writes' samples were on virtual threads,** since the executor tested the queue only at the instant of a request. Such a write queues again after each read of its body, and also while it holds one of the two
+cores that admission gives to writes. Requests now stay on platform threads for 5 s after any backlog. The effect of this change alone was not measured.

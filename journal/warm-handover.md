@@ -42,7 +42,6 @@ other queries waited 1.5 s each. Hedging those too would compute every long firs
 
 ## Not done
 
-- **Each worker still downloads the rows of all shards** of an append-only table, because its files mix them. Forwarding row groups within a group would add an encoding and a call to each load.
-  It would save nothing in a group of one, or when a single worker loads. Copying segments from the other group would serve that case, and is simpler once they are files.
+- Each worker downloaded the rows of all shards of an append-only table. [It now skips other shards' files, and copies segments](segment-loads.md).
 - A worker that starts during an outage of the object store stays unhealthy until that ends, if its peers hold rows.
 - Cubes, history on disk, and views above 16 MiB are not handed over.
