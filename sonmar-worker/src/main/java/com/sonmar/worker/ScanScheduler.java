@@ -36,8 +36,6 @@ final class ScanScheduler implements AutoCloseable {
     /** Beyond this, scans take turns, so that a long one is not starved by a stream of medium ones. */
     private static final long MAX_RANKED_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Dashboards wait for the scans of the cache, so those count only this part of their time. */
-    private static final int CACHE_PRIORITY_FACTOR = 20;
     /** A step that runs this long, such as a cross join, stops counting towards the pool's size. */
     private static final Duration OVERLONG_STEP_TIME = Duration.ofMillis(100);
 
@@ -58,6 +56,13 @@ final class ScanScheduler implements AutoCloseable {
             Thread.ofPlatform().name("scan-timer").daemon().factory());
     private final AtomicLong nextSequence = new AtomicLong();
     private final ThreadPoolExecutor pool;
+
+    /**
+     * Dashboards wait for the scans of the cache, so their threads have the priority of loads and first executions, which would
+     * otherwise starve them in a cold start. They take the place of as many threads of {@link #pool}.
+     */
+    private final ThreadPoolExecutor cachePool;
+
     private final int threadCount;
     private final AtomicInteger pausedCount = new AtomicInteger();
     private final Semaphore inlinePermits = new Semaphore(limitByHeap(1024));
@@ -72,18 +77,8 @@ final class ScanScheduler implements AutoCloseable {
     ScanScheduler(int threadCount) {
         this.threadCount = threadCount;
         usableCoreCount = threadCount;
-        pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                1,
-                TimeUnit.MINUTES,
-                new PriorityBlockingQueue<>(),
-                Thread.ofPlatform()
-                        .name("scan-", 0)
-                        .daemon()
-                        .priority(Thread.MIN_PRIORITY)
-                        .factory());
-        pool.allowCoreThreadTimeOut(true);
+        pool = createPool("scan-", Thread.MIN_PRIORITY);
+        cachePool = createPool("cache-scan-", Thread.MIN_PRIORITY + 1);
         long periodMillis = OVERLONG_STEP_TIME.toMillis() / 2;
         timer.scheduleWithFixedDelay(this::resizePool, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     }
@@ -100,17 +95,38 @@ final class ScanScheduler implements AutoCloseable {
                 .toList();
         overlongCount = overlongSteps.stream().filter(step -> !step.isWaiting).count();
         usableCoreCount = chooseThreadCount(now);
-        int size = usableCoreCount
-                + (int) Math.min(
-                        overlongSteps.size(),
-                        MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
-        if (size > pool.getCorePoolSize()) {
-            pool.setMaximumPoolSize(size);
-            pool.setCorePoolSize(size);
-        } else if (size < pool.getCorePoolSize()) {
-            pool.setCorePoolSize(size);
-            pool.setMaximumPoolSize(size);
+        if (cachePool.getQueue().isEmpty()) {
+            lastCatchUpNanos = now;
         }
+        setPoolSize(cachePool, now - lastCatchUpNanos < MAX_BACKLOG_NANOS ? usableCoreCount : threadCount);
+        setPoolSize(
+                pool,
+                Math.max(1, usableCoreCount - cachePool.getActiveCount())
+                        + (int) Math.min(
+                                overlongSteps.size(),
+                                MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT)));
+    }
+
+    private static void setPoolSize(ThreadPoolExecutor resized, int size) {
+        if (size > resized.getCorePoolSize()) {
+            resized.setMaximumPoolSize(size);
+            resized.setCorePoolSize(size);
+        } else if (size < resized.getCorePoolSize()) {
+            resized.setCorePoolSize(size);
+            resized.setMaximumPoolSize(size);
+        }
+    }
+
+    private ThreadPoolExecutor createPool(String name, int priority) {
+        ThreadPoolExecutor created = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new PriorityBlockingQueue<>(),
+                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory());
+        created.allowCoreThreadTimeOut(true);
+        return created;
     }
 
     int getUsableCoreCount() {
@@ -127,11 +143,7 @@ final class ScanScheduler implements AutoCloseable {
      * many threads. Scans therefore leave most cores idle while such queries arrive, unless the cache itself is behind.
      */
     private int chooseThreadCount(long now) {
-        if (pool.getQueue().isEmpty()
-                || 2 * runningSteps.stream().filter(step -> step.isForCache).count() < runningSteps.size()) {
-            lastCatchUpNanos = now;
-        }
-        return now - lastHitNanos < HIT_PERIOD_NANOS && now - lastCatchUpNanos < MAX_BACKLOG_NANOS
+        return now - lastHitNanos < HIT_PERIOD_NANOS
                 ? Math.max(Math.min(MIN_THREAD_COUNT, threadCount), threadCount / CORES_PER_THREAD_BESIDE_HITS)
                 : threadCount;
     }
@@ -181,23 +193,19 @@ final class ScanScheduler implements AutoCloseable {
                 throw Futures.toCancellation(e);
             }
             try {
-                long rank = Math.min(usedNanos.get(), MAX_RANKED_NANOS);
-                runInPool(new RankedStep(
-                        () -> new RunningStep(isForCache, false).run(step, usedNanos::addAndGet),
-                        isForCache ? rank / CACHE_PRIORITY_FACTOR : rank));
+                runInPool(
+                        isForCache ? cachePool : pool,
+                        new RankedStep(
+                                () -> new RunningStep(isForCache, false).run(step, usedNanos::addAndGet),
+                                Math.min(usedNanos.get(), MAX_RANKED_NANOS)));
             } finally {
                 stepPermits.release();
             }
         }
     }
 
-    /** Runs a step of the cache's maintenance, and waits for it. */
-    void runCacheStep(Runnable step) {
-        runInPool(new RankedStep(() -> new RunningStep(true, false).run(step, _ -> {}), INLINE_NANOS));
-    }
-
-    private void runInPool(RankedStep task) {
-        pool.execute(task);
+    private static void runInPool(ThreadPoolExecutor executor, RankedStep task) {
+        executor.execute(task);
         try {
             Futures.getResult(task);
         } finally {
@@ -321,5 +329,6 @@ final class ScanScheduler implements AutoCloseable {
     public void close() {
         timer.shutdownNow();
         pool.shutdownNow();
+        cachePool.shutdownNow();
     }
 }

@@ -44,6 +44,21 @@ class ScanSchedulerTest {
     }
 
     @Test
+    void scansOfTheCacheRunAtAHigherPriorityThanQueries() {
+        try (ScanScheduler scheduler = new ScanScheduler(2)) {
+            assertThat(getStepPriority(scheduler.new Account(true)))
+                    .isGreaterThan(getStepPriority(scheduler.new Account(false)))
+                    .isLessThan(Thread.NORM_PRIORITY);
+        }
+    }
+
+    private static int getStepPriority(ScanScheduler.Account account) {
+        CompletableFuture<Integer> priority = new CompletableFuture<>();
+        account.runLongStep(() -> priority.complete(Thread.currentThread().getPriority()));
+        return priority.join();
+    }
+
+    @Test
     void runsShortScanWhileWideStepsWaitForPermits() throws InterruptedException {
         int stepCount = 200;
         try (ScanScheduler scheduler = new ScanScheduler(2);
