@@ -75,13 +75,10 @@ final class DeltaScans {
 
     CacheResult runScans(boolean allowsLongScans) {
         List<Supplier<Long>> tasks = new ArrayList<>();
-        List<Segment> firstSegments = new ArrayList<>();
         long cost = 0;
         for (Pass pass : passes) {
-            for (List<Scan> part : Batching.divideByWeight(pass.scans, Scan::cost, TASK_COST)) {
-                tasks.add(() -> runTask(pass, part));
-                firstSegments.add(part.getFirst().read.segment());
-            }
+            Batching.divideByWeight(pass.scans, Scan::cost, TASK_COST)
+                    .forEach(part -> tasks.add(() -> runTask(pass, part)));
             for (Scan scan : pass.scans) {
                 cost += scan.cost;
             }
@@ -89,7 +86,7 @@ final class DeltaScans {
         if (cost > MAX_SHORT_SCAN_COST && !allowsLongScans) {
             return CacheResult.of(CacheOutcome.COLD);
         }
-        List<Long> rowCounts = scheduler.runTasks(cost, tasks, index -> firstSegments.get(index).minTime());
+        List<Long> rowCounts = scheduler.runTasks(cost, tasks);
         // The outputs repeat the tables, so they count towards the pool but not towards the request's limit.
         try (MemoryBudget outputs = memory.createCopyBudget()) {
             return CacheResult.ofDelta(

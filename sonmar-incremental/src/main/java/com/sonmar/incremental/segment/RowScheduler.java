@@ -1,17 +1,13 @@
 package com.sonmar.incremental.segment;
 
-import com.google.common.collect.ComparisonChain;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -23,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -45,9 +40,6 @@ public final class RowScheduler implements AutoCloseable {
 
     private static final long MAX_FOREGROUND_COST = 32_000_000;
 
-    /** A long job shares its threads with those that cost up to this many times as much, and precedes costlier ones. */
-    private static final int MAX_SHARED_COST_RATIO = 64;
-
     /** A thread's vectors and states take up to about this much heap. */
     private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
@@ -62,7 +54,6 @@ public final class RowScheduler implements AutoCloseable {
     private int backgroundJobCount;
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
-    private final Map<Long, CircularScan> scansByRank = new ConcurrentHashMap<>();
     private final AtomicLong nextSequence = new AtomicLong();
     private final Deque<SegmentScanner.Buffers> idleBuffers = new ConcurrentLinkedDeque<>();
     private final ColumnIndexes indexes = new ColumnIndexes(HeapLimit.SEGMENT_INDEXES.getBytes());
@@ -76,9 +67,8 @@ public final class RowScheduler implements AutoCloseable {
      * Runs tasks that do not block, and returns their results in order.
      *
      * @param cost of all tasks together, in scanned rows
-     * @param timeByTask the time of the first segment that the task at an index reads
      */
-    <T> List<T> runTasks(long cost, List<Supplier<T>> tasks, IntToLongFunction timeByTask) {
+    <T> List<T> runTasks(long cost, List<Supplier<T>> tasks) {
         if (cost <= MAX_UNQUEUED_COST) {
             return runInline(tasks);
         }
@@ -91,9 +81,7 @@ public final class RowScheduler implements AutoCloseable {
         }
         if (cost > MAX_FOREGROUND_COST) {
             // Threads of low priority still get a third of saturated cores, which would answer many refreshes.
-            return awaitTasks(
-                    shortJobCount.get() > 2 * usualThreadCount ? foreground : background,
-                    joinCircularScan(cost, tasks, timeByTask));
+            return runInPool(shortJobCount.get() > 2 * usualThreadCount ? foreground : background, cost, tasks);
         }
         shortJobCount.incrementAndGet();
         try {
@@ -140,38 +128,13 @@ public final class RowScheduler implements AutoCloseable {
         }
     }
 
-    /** Long jobs of a similar cost have one rank, and so share a scan. */
-    private <T> List<RankedTask<T>> joinCircularScan(long cost, List<Supplier<T>> tasks, IntToLongFunction timeByTask) {
-        long rank = MAX_FOREGROUND_COST + 1;
-        while (cost / rank >= MAX_SHARED_COST_RATIO) {
-            rank *= MAX_SHARED_COST_RATIO;
-        }
-        CircularScan scan = scansByRank.computeIfAbsent(rank, _ -> new CircularScan());
-        List<RankedTask<T>> ranked = new ArrayList<>();
-        for (int index = 0; index < tasks.size(); index++) {
-            Supplier<T> task = tasks.get(index);
-            CircularScan.Position position = scan.findNextPosition(timeByTask.applyAsLong(index));
-            Supplier<T> advancingTask = () -> {
-                scan.advanceTo(position);
-                return task.get();
-            };
-            ranked.add(new RankedTask<>(advancingTask, rank, position, nextSequence.getAndIncrement()));
-        }
-        return ranked;
-    }
-
     private <T> List<T> runInPool(ThreadPoolExecutor pool, long rank, List<Supplier<T>> tasks) {
-        return awaitTasks(
-                pool,
-                tasks.stream()
-                        .map(task -> new RankedTask<>(task, rank, CircularScan.Position.FIRST, nextSequence.getAndIncrement()))
-                        .toList());
-    }
-
-    private <T> List<T> awaitTasks(ThreadPoolExecutor pool, List<RankedTask<T>> futures) {
+        List<RankedTask<T>> futures = tasks.stream()
+                .map(task -> new RankedTask<>(task, rank, nextSequence.getAndIncrement()))
+                .toList();
         countJob(pool, 1);
         try {
-            futures.stream().sorted().forEach(pool::execute);
+            futures.forEach(pool::execute);
             return futures.stream().map(Futures::getResult).toList();
         } catch (CancellationException | RejectedExecutionException e) {
             throw new SonmarException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down", e);
@@ -210,23 +173,17 @@ public final class RowScheduler implements AutoCloseable {
 
     private static final class RankedTask<T> extends FutureTask<T> implements Comparable<RankedTask<?>> {
         private final long rank;
-        private final CircularScan.Position position;
         private final long sequence;
 
-        RankedTask(Supplier<T> task, long rank, CircularScan.Position position, long sequence) {
+        RankedTask(Supplier<T> task, long rank, long sequence) {
             super(task::get);
             this.rank = rank;
-            this.position = position;
             this.sequence = sequence;
         }
 
         @Override
         public int compareTo(RankedTask<?> other) {
-            return ComparisonChain.start()
-                    .compare(rank, other.rank)
-                    .compare(position, other.position)
-                    .compare(sequence, other.sequence)
-                    .result();
+            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(sequence, other.sequence);
         }
     }
 }

@@ -36,7 +36,7 @@ class RowSchedulerTest {
         try (RowScheduler scheduler = new RowScheduler();
                 TaskGroup jobs = new TaskGroup(Integer.MAX_VALUE)) {
             for (int index = 0; index < JOB_COUNT; index++) {
-                startJob(jobs, () -> scheduler.runTasks(LARGE_COST, List.of(this::awaitTaskPermit), _ -> 0));
+                startJob(jobs, () -> scheduler.runTasks(LARGE_COST, List.of(this::awaitTaskPermit)));
             }
             assertThat(findJobThread(scheduler, SMALL_COST)).isSameAs(Thread.currentThread());
 
@@ -73,6 +73,6 @@ class RowSchedulerTest {
     }
 
     private static Thread findJobThread(RowScheduler scheduler, long cost) {
-        return scheduler.<Thread>runTasks(cost, List.of(Thread::currentThread), _ -> 0).getFirst();
+        return scheduler.<Thread>runTasks(cost, List.of(Thread::currentThread)).getFirst();
     }
 }
