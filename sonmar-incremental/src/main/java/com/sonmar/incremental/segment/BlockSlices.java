@@ -1,6 +1,11 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Collections;
+import java.util.BitSet;
+import java.util.ArrayList;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.SimdKernels;
@@ -19,7 +24,8 @@ final class BlockSlices {
     private final Segment segment;
     private final ColumnIndexes indexes;
     private final ArrayPool pool;
-    private final ColumnIndexes.@Nullable Index[] indexesByColumn;
+    private final BitSet readColumns = new BitSet();
+    private final List<@Nullable AtomicReferenceArray<@Nullable BitSlices>> sharedBlocksByColumn;
     private final @Nullable BitSlices[] slicesByColumn;
     private final long[] outerRows = createBitmap();
     private final long[] innerRows = createBitmap();
@@ -30,8 +36,8 @@ final class BlockSlices {
         this.segment = segment;
         this.indexes = indexes;
         this.pool = pool;
-        indexesByColumn = new ColumnIndexes.Index[segment.columns().size()];
-        slicesByColumn = new BitSlices[indexesByColumn.length];
+        slicesByColumn = new BitSlices[segment.columns().size()];
+        sharedBlocksByColumn = new ArrayList<>(Collections.nCopies(slicesByColumn.length, null));
     }
 
     static long[] createBitmap() {
@@ -58,13 +64,16 @@ final class BlockSlices {
         if (slicesByColumn[column] instanceof BitSlices known) {
             return known;
         }
-        ColumnIndexes.Index index = indexesByColumn[column] instanceof ColumnIndexes.Index found
-                ? found
-                : indexes.findIndex(segment, column);
-        indexesByColumn[column] = index;
-        BitSlices slices = index.isRetained()
-                ? index.getOrCreateSlices(block, () -> createSlices(column, long[]::new))
-                : createSlices(column, this::takeZeros);
+        if (!readColumns.get(column)) {
+            readColumns.set(column);
+            sharedBlocksByColumn.set(column, indexes.findBlocks(segment, column));
+        }
+        AtomicReferenceArray<@Nullable BitSlices> sharedBlocks = sharedBlocksByColumn.get(column);
+        BitSlices slices = sharedBlocks == null ? createSlices(column, this::takeZeros) : sharedBlocks.get(block);
+        if (slices == null) {
+            slices = createSlices(column, long[]::new);
+            requireNonNull(sharedBlocks).set(block, slices);
+        }
         slicesByColumn[column] = slices;
         return slices;
     }

@@ -1,13 +1,11 @@
 package com.sonmar.incremental.segment;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongSummary;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +21,26 @@ final class ColumnIndexes {
     /** Times are spread evenly, so their high bits decide a comparison for all but one row in about 200. */
     private static final int TIME_SLICE_COUNT = 8;
 
-    private static final int ENTRY_BYTES = 128;
+    private static final int BLOCK_BYTES = 128;
 
-    private final Cache<SegmentColumn, Index> indexes;
+    private final long maxBytes;
+
+    /** The indexes that have slices, by the time at which they were added. Edges move, so the first are usually the least useful. */
+    private final Queue<Entry> entries = new ArrayDeque<>();
+
+    private long byteCount;
+
+    private record Entry(Index index, long sizeInBytes, long addedNanos) {}
+
+    /** Each {@link SegmentColumn} has one, so that a read needs no lookup. A lost update of a plain field only delays the slices. */
+    static final class Index {
+        private int readCount;
+        private long lastReadNanos;
+        private volatile @Nullable AtomicReferenceArray<@Nullable BitSlices> blocks;
+    }
 
     ColumnIndexes(long maxBytes) {
-        indexes = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .weakKeys()
-                .expireAfterAccess(IDLE_TIMEOUT)
-                .maximumWeight(maxBytes)
-                .weigher((SegmentColumn _, Index index) -> index.sizeInBytes)
-                .build();
+        this.maxBytes = maxBytes;
     }
 
     /** Returns the greatest number of slices of a block of the packed column at {@code columnIndex}. */
@@ -47,42 +53,43 @@ final class ColumnIndexes {
                         : Long.SIZE);
     }
 
-    /** Counts a read of the packed column at {@code columnIndex}, and returns its index. */
-    Index findIndex(Segment segment, int columnIndex) {
+    /** Counts a read of the packed column at {@code columnIndex}. Returns the shared slices by block, for readers to fill, if it has any. */
+    @Nullable
+    AtomicReferenceArray<@Nullable BitSlices> findBlocks(Segment segment, int columnIndex) {
         SegmentColumn column = segment.columns().get(columnIndex);
-        Index index = indexes.get(column, _ -> new Index(0, ENTRY_BYTES));
-        if (index.isRetained() || index.readCount.incrementAndGet() != RETAINING_READ_COUNT) {
-            return index;
+        Index index = column.index();
+        long nowNanos = System.nanoTime();
+        index.readCount = nowNanos - index.lastReadNanos > IDLE_TIMEOUT.toNanos() ? 1 : index.readCount + 1;
+        index.lastReadNanos = nowNanos;
+        if (index.blocks == null && index.readCount >= RETAINING_READ_COUNT) {
+            addEntry(index, column.blockOffsets().length - 1, countSlices(segment, columnIndex));
         }
-        int blockCount = column.blockOffsets().length - 1;
-        int blockBytes = ENTRY_BYTES + Batch.TARGET_ROW_COUNT / Byte.SIZE * countSlices(segment, columnIndex);
-        Index created = new Index(blockCount, blockCount * blockBytes);
-        indexes.put(column, created);
-        return created;
+        return index.blocks;
     }
 
-    static final class Index {
-        private final AtomicInteger readCount = new AtomicInteger();
-        private final AtomicReferenceArray<@Nullable BitSlices> blocks;
-        private final int sizeInBytes;
-
-        private Index(int blockCount, int sizeInBytes) {
-            this.sizeInBytes = sizeInBytes;
-            blocks = new AtomicReferenceArray<>(blockCount);
-        }
-
-        /** Returns false if the index only counts the reads. */
-        boolean isRetained() {
-            return blocks.length() > 0;
-        }
-
-        BitSlices getOrCreateSlices(int block, Supplier<BitSlices> factory) {
-            if (blocks.get(block) instanceof BitSlices slices) {
-                return slices;
+    /** Frees the slices that are idle or exceed the limit. */
+    synchronized void evictIndexes() {
+        long nowNanos = System.nanoTime();
+        while (entries.peek() instanceof Entry first
+                && (byteCount > maxBytes || nowNanos - first.addedNanos > IDLE_TIMEOUT.toNanos())) {
+            entries.remove();
+            if (byteCount > maxBytes || nowNanos - first.index.lastReadNanos > IDLE_TIMEOUT.toNanos()) {
+                first.index.blocks = null;
+                first.index.readCount = 0;
+                byteCount -= first.sizeInBytes;
+            } else {
+                entries.add(new Entry(first.index, first.sizeInBytes, nowNanos));
             }
-            BitSlices created = factory.get();
-            blocks.set(block, created);
-            return created;
+        }
+    }
+
+    private synchronized void addEntry(Index index, int blockCount, int sliceCount) {
+        if (index.blocks == null) {
+            long sizeInBytes = (long) blockCount * (BLOCK_BYTES + Batch.TARGET_ROW_COUNT / Byte.SIZE * sliceCount);
+            index.blocks = new AtomicReferenceArray<>(blockCount);
+            entries.add(new Entry(index, sizeInBytes, System.nanoTime()));
+            byteCount += sizeInBytes;
+            evictIndexes();
         }
     }
 }

@@ -16,7 +16,11 @@ record SegmentColumn(
         int[] blockOffsets,
         LongSummary summary,
         boolean isPacked,
-        @Nullable BytesVector dictionary) {
+        @Nullable BytesVector dictionary, ColumnIndexes.Index index) {
+    SegmentColumn(int[] blockOffsets, LongSummary summary, boolean isPacked, @Nullable BytesVector dictionary) {
+        this(blockOffsets, summary, isPacked, dictionary, new ColumnIndexes.Index());
+    }
+
     int getSizeInBytes() {
         return blockOffsets[blockOffsets.length - 1] - blockOffsets[0];
     }

@@ -198,6 +198,7 @@ public final class SegmentStores implements AutoCloseable {
     /** Frees idle partitions, and those beyond the budget that were used longest ago. */
     public void evictPartitions() {
         preparedScans.expireScans();
+        context.scheduler().getIndexes().evictIndexes();
         evictPartitions(SCARCE_COLUMN_TIMEOUT);
     }
 

@@ -61,8 +61,6 @@ class SegmentScannerTest extends StoreFixture {
         assertThat(tables.getContext()
                         .scheduler()
                         .getIndexes()
-                        .findIndex(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN))
-                        .isRetained())
-                .isTrue();
+                        .findBlocks(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN))).isNotNull();
     }
 }
