@@ -73,9 +73,7 @@ final class AggregateCollector implements OutputCollector {
                     output,
                     new PartialAggregator(output.groupKeys(), output.aggregates(), context),
                     merged == null ? null : new Projection(merged.states(), context),
-                    merged != null && merged.hasStoredForm()
-                            ? StoredStates.createConversion(output)
-                            : UnaryOperator.identity());
+                    merged != null ? StoredStates.createConversion(output) : UnaryOperator.identity());
         }
 
         OutputCollector createCollector(MemoryBudget budget, @Nullable Consumer<Batch> earlyOutput) {

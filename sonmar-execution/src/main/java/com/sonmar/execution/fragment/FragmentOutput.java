@@ -50,13 +50,8 @@ public sealed interface FragmentOutput {
         }
     }
 
-    /**
-     * The output of {@code aggregation} for input rows of which each has partial states of it, with the columns {@code states}.
-     *
-     * @param hasStoredForm whether they have the form of {@link StoredStates}
-     */
-    record MergedStates(List<Expression> states, PartialAggregate aggregation, boolean hasStoredForm)
-            implements FragmentOutput {}
+    /** The output of {@code aggregation} for input rows of which each has its {@link StoredStates}, with the columns {@code states}. */
+    record MergedStates(List<Expression> states, PartialAggregate aggregation) implements FragmentOutput {}
 
     /**
      * The query needs only the first {@code count} groups by {@code key}, which indexes the aggregates' results, and the ties

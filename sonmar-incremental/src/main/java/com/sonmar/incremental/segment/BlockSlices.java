@@ -1,18 +1,19 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.batch.ArrayPool;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.Collections;
-import java.util.BitSet;
-import java.util.ArrayList;
+
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.SimdSlices;
 import com.sonmar.common.codec.PackedLongs;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
@@ -15,6 +16,7 @@ import com.sonmar.functions.evaluate.TimeGranules;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.incremental.time.TimeColumn;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -104,10 +106,33 @@ record CellPlan(List<ColumnUse> uses, List<Stage> stages, FragmentOutput output)
                 case Stage.Join join -> {
                     inputs = new ArrayList<>(inputs);
                     inputs.addAll(Collections.nCopies(join.build().columns().size(), buildUse));
-                    requireConstant(join.condition());
+                    if (!tryAddKeyRuns(join)) {
+                        requireConstant(join.condition());
+                    }
                     inputs = Transforms.mapList(join.outputColumns(), inputs::get);
                 }
             }
+        }
+
+        /**
+         * A join on one integer key that outputs no build column depends only on the number of matches. That is constant in each run of
+         * consecutive unique keys, so a join to a whole dimension table need not divide the rows.
+         */
+        private boolean tryAddKeyRuns(Stage.Join join) {
+            int probeCount = join.probeColumnCount();
+            int[] columns =
+                    Expressions.getReferencedColumns(join.condition()).stream().toArray();
+            List<Expression> operands = Expressions.getChildren(join.condition());
+            return ComparisonOperator.find(join.condition()) == ComparisonOperator.EQUAL
+                    && operands.stream()
+                            .allMatch(operand -> operand instanceof Expression.ColumnReference
+                                    && Numerics.isInteger(operand.type().kind()))
+                    && columns.length == 2
+                    && columns[0] < probeCount
+                    && columns[1] >= probeCount
+                    && join.outputColumns().stream().allMatch(column -> column < probeCount)
+                    && join.build().getColumn(columns[1] - probeCount) instanceof LongVector keys
+                    && inputs.get(columns[0]).tryAddRuns(keys);
         }
 
         void addAggregate(AggregateCall call) {

@@ -1,10 +1,10 @@
 package com.sonmar.incremental.segment;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongSummary;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 

@@ -4,8 +4,11 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.functions.evaluate.TimeGranules;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,29 @@ final class ColumnUse {
     void addBounds(long first, long last) {
         bounds.add(first);
         bounds.add(last + 1);
+    }
+
+    /** Separates each run of consecutive {@code keys} from other values. Returns false instead if a key repeats, or the runs are too many. */
+    boolean tryAddRuns(LongVector keys) {
+        long[] sorted = IntStream.range(0, keys.size())
+                .filter(row -> !keys.isNull(row))
+                .mapToLong(row -> keys.values()[row])
+                .sorted()
+                .toArray();
+        List<Long> runBounds = new ArrayList<>();
+        for (int index = 0; index < sorted.length; index++) {
+            if (runBounds.size() > MAX_INTERVAL_COUNT || (index > 0 && sorted[index] == sorted[index - 1])) {
+                return false;
+            }
+            if (index == 0 || sorted[index - 1] + 1 != sorted[index]) {
+                runBounds.add(sorted[index]);
+            } else {
+                runBounds.removeLast();
+            }
+            runBounds.add(sorted[index] + 1);
+        }
+        bounds.addAll(runBounds);
+        return true;
     }
 
     void requireGranules(long micros) {

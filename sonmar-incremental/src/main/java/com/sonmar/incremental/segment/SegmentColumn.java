@@ -16,7 +16,8 @@ record SegmentColumn(
         int[] blockOffsets,
         LongSummary summary,
         boolean isPacked,
-        @Nullable BytesVector dictionary, ColumnIndexes.Index index) {
+        @Nullable BytesVector dictionary,
+        ColumnIndexes.Index index) {
     SegmentColumn(int[] blockOffsets, LongSummary summary, boolean isPacked, @Nullable BytesVector dictionary) {
         this(blockOffsets, summary, isPacked, dictionary, new ColumnIndexes.Index());
     }

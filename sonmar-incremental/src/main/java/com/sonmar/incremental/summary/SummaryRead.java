@@ -194,8 +194,7 @@ public record SummaryRead(SummaryQuery query, CellLayout layout, TimeRanges time
                 stages,
                 new FragmentOutput.MergedStates(
                         Plans.rewriteAll(plan.outputs(), remap),
-                        (FragmentOutput.PartialAggregate) query.fragment().output(),
-                        true));
+                        (FragmentOutput.PartialAggregate) query.fragment().output()));
     }
 
     private static List<Split> toSplits(Collection<ArchiveFile> files) {

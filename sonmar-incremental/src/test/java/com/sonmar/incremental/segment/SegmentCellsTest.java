@@ -36,6 +36,8 @@ class SegmentCellsTest extends StoreFixture {
             "SELECT sum(amount), sum(12 / store) FROM orders WHERE store > 0 AND t < now() - interval '1.234 seconds'",
             "SELECT s.channel, count(*), sum(o.amount * s.amount) FROM orders o JOIN stores s ON s.id % 4 = o.store WHERE o.channel <> 'app' GROUP BY 1",
             "SELECT s.store, o.channel, sum(o.amount - s.amount) FROM orders o LEFT JOIN stores s ON s.id = o.store AND s.channel = o.channel GROUP BY 1, 2",
+            "SELECT channel, sum(id), count(*) FROM orders o WHERE NOT EXISTS (SELECT FROM stores s WHERE s.id = o.id AND s.id <> 5) GROUP BY 1",
+            "SELECT sum(o.amount), count(*) FROM orders o LEFT JOIN stores s ON s.store = o.store",
             "SELECT sum(amount) FROM orders WHERE store IN (SELECT id FROM stores WHERE id < 3)");
 
     private static final List<String> UNSUPPORTED_QUERIES = List.of(
@@ -80,6 +82,20 @@ class SegmentCellsTest extends StoreFixture {
             SUPPORTED_QUERIES.forEach(this::checkAllCuts);
             maintenance.foldChanges(tables.getPositions());
         }
+    }
+
+    @Test
+    void aJoinWithoutBuildColumnsDividesTheRowsOnlyAtTheGapsOfItsKeys() {
+        tables.appendRows(
+                "stores",
+                LongStream.range(20, 50_000)
+                        .filter(id -> id != 30_000)
+                        .mapToObj(id -> TableFixture.drawRow(random, id, NOW))
+                        .toList(),
+                _ -> false);
+        cuts.add(tables.getPositions());
+        assertThat(countReads("SELECT count(*), sum(o.id), sum(o.amount) FROM orders o JOIN stores s ON s.id = o.id"))
+                .isLessThan(ROW_COUNT / 3);
     }
 
     @Test

@@ -61,6 +61,7 @@ class SegmentScannerTest extends StoreFixture {
         assertThat(tables.getContext()
                         .scheduler()
                         .getIndexes()
-                        .findBlocks(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN))).isNotNull();
+                        .findBlocks(largest, largest.layout().columns().indexOf(CHANNEL_COLUMN)))
+                .isNotNull();
     }
 }
