@@ -24,6 +24,11 @@ public interface LogReader {
         return end;
     }
 
+    /** Completes once this reader has received {@code shard} up to the committed {@code position}, or does not poll it. */
+    default CompletableFuture<Boolean> watchPosition(int shard, long position) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /**
      * Completes with true once this reader has received an entry of the table at or after its shard's position in {@code starts}. A reader
      * that polls no shard never does, so the caller completes the result at a timeout.

@@ -1,5 +1,8 @@
 package com.sonmar.union;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
+import com.sonmar.rpc.CoarseTimeouts;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
@@ -99,11 +102,19 @@ public final class ChangeReader {
         return tails.getLog().findTableEnd(tableId, range.shard(), range.start(), range.end());
     }
 
-    /** Returns false unless an entry of the table at or after {@code starts} arrives within {@code timeout}. */
+    /** Waits until the polls have received the committed {@code ranges}, or for {@code timeout}. */
+public void awaitArrival(List<LogRange> ranges, Duration timeout) {
+CompletableFuture<?>[] arrivals = new CompletableFuture<?>[ranges.size()];
+Arrays.setAll(arrivals, index -> tails.getLog().watchPosition(ranges.get(index).shard(), ranges.get(index).end()));
+CompletableFuture<Boolean> all = CompletableFuture.allOf(arrivals).thenApply(_ -> true);
+if (!all.isDone()) {
+Futures.getResult(CoarseTimeouts.completeOnTimeout(all, false, timeout));
+}
+}
+
+/** Returns false unless an entry of the table at or after {@code starts} arrives within {@code timeout}. */
     public boolean awaitEntry(long tableId, List<Long> starts, Duration timeout) {
-        return Futures.getResult(tails.getLog()
-                .watchTable(tableId, starts)
-                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+        return Futures.getResult(CoarseTimeouts.completeOnTimeout(tails.getLog().watchTable(tableId, starts), false, timeout));
     }
 
     /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */
