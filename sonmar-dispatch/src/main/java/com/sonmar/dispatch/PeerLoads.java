@@ -43,14 +43,20 @@ final class PeerLoads {
     }
 
     <R> R recordCall(Member worker, Supplier<R> call) {
-        Load load = loads.get(worker);
-        long startNanos = nanoClock.getAsLong();
-        load.startCall(startNanos);
+        Runnable endListener = startCall(worker);
         try {
             return call.get();
         } finally {
-            load.finishCall(startNanos, nanoClock.getAsLong());
+            endListener.run();
         }
+    }
+
+    /** The result is run once, at the end of the call. */
+    Runnable startCall(Member worker) {
+        Load load = loads.get(worker);
+        long startNanos = nanoClock.getAsLong();
+        load.startCall(startNanos);
+        return () -> load.finishCall(startNanos, nanoClock.getAsLong());
     }
 
     private static final class Load {

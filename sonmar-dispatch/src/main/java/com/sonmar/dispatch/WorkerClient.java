@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -162,12 +163,16 @@ public final class WorkerClient {
 
     /** Divides {@code units} among their owners, and moves those of a failed worker to others. Each unit is in one result. */
     public <U, R> List<R> runParts(List<U> units, Assigner<U> assigner, PartRunner<U, R> runner) {
+        return runParts(units, assigner, runner, Attempt.FIRST);
+    }
+
+    <U, R> List<R> runParts(List<U> units, Assigner<U> assigner, PartRunner<U, R> runner, Attempt attempt) {
         if (units.isEmpty()) {
             return List.of();
         }
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_REQUESTS)) {
             Dispatcher<U, R> dispatcher = new Dispatcher<>(assigner, runner, tasks);
-            dispatcher.dispatch(units, 1, Attempt.FIRST);
+            dispatcher.dispatch(units, 1, attempt);
             tasks.awaitCompletion();
             return List.copyOf(dispatcher.results);
         }
@@ -274,6 +279,22 @@ public final class WorkerClient {
         boolean isComplete() {
             return firstPage.state() == Future.State.SUCCESS
                     && firstPage.resultNow().receipts() != null;
+        }
+
+        /** Returns whether the first reply has a whole result with output, of at most {@code maxBytes}. */
+        boolean hasOutputWithin(long maxBytes) {
+            return isComplete()
+                    && requireNonNull(firstPage.resultNow().cached()).outcome().hasOutput()
+                    && firstPage.resultNow().batches().stream()
+                                    .mapToLong(Batch::getSizeInBytes)
+                                    .sum()
+                            <= maxBytes;
+        }
+
+        void cancelIfPending() {
+            if (!firstPage.isDone()) {
+                releaseOutput(location);
+            }
         }
 
         CacheResult awaitResult(MemoryBudget budget) {

@@ -1,8 +1,5 @@
 package com.sonmar.union;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
-import com.sonmar.rpc.CoarseTimeouts;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
@@ -20,15 +17,17 @@ import com.sonmar.keyed.KeyLocator;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.log.LogReader;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.rpc.CoarseTimeouts;
 import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -103,18 +102,23 @@ public final class ChangeReader {
     }
 
     /** Waits until the polls have received the committed {@code ranges}, or for {@code timeout}. */
-public void awaitArrival(List<LogRange> ranges, Duration timeout) {
-CompletableFuture<?>[] arrivals = new CompletableFuture<?>[ranges.size()];
-Arrays.setAll(arrivals, index -> tails.getLog().watchPosition(ranges.get(index).shard(), ranges.get(index).end()));
-CompletableFuture<Boolean> all = CompletableFuture.allOf(arrivals).thenApply(_ -> true);
-if (!all.isDone()) {
-Futures.getResult(CoarseTimeouts.completeOnTimeout(all, false, timeout));
-}
-}
+    public void awaitArrival(List<LogRange> ranges, Duration timeout) {
+        CompletableFuture<?>[] arrivals = new CompletableFuture<?>[ranges.size()];
+        Arrays.setAll(
+                arrivals,
+                index -> tails.getLog()
+                        .watchPosition(
+                                ranges.get(index).shard(), ranges.get(index).end()));
+        CompletableFuture<Boolean> all = CompletableFuture.allOf(arrivals).thenApply(_ -> true);
+        if (!all.isDone()) {
+            Futures.getResult(CoarseTimeouts.completeOnTimeout(all, false, timeout));
+        }
+    }
 
-/** Returns false unless an entry of the table at or after {@code starts} arrives within {@code timeout}. */
+    /** Returns false unless an entry of the table at or after {@code starts} arrives within {@code timeout}. */
     public boolean awaitEntry(long tableId, List<Long> starts, Duration timeout) {
-        return Futures.getResult(CoarseTimeouts.completeOnTimeout(tails.getLog().watchTable(tableId, starts), false, timeout));
+        return Futures.getResult(
+                CoarseTimeouts.completeOnTimeout(tails.getLog().watchTable(tableId, starts), false, timeout));
     }
 
     /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */

@@ -27,9 +27,9 @@ final class ChangeLog {
     private static final int FINAL_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 8;
 
     /** After this, the read itself waits, and asks the log if the poll is stuck. */
-private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(30);
+    private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(30);
 
-private static final Duration RETENTION = Duration.ofMinutes(15);
+    private static final Duration RETENTION = Duration.ofMinutes(15);
 
     /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
     private static final int REQUIRED_BYTES_FACTOR = 5;
@@ -107,15 +107,17 @@ private static final Duration RETENTION = Duration.ofMinutes(15);
 
     /** Reads the changes up to the committed {@code positions}, and those that other callers wait for. */
     void readUpTo(Positions positions) {
-awaitArrival(positions);
+        awaitArrival(positions);
         appends.readUpTo(positions, positions);
     }
 
     /** Like {@link #readUpTo}, but the chain may end earlier if the rest is known to have only other tables' entries. */
     void readEntriesBefore(Positions positions) {
-        if (positions.isAtOrBefore(getEnd())) { return; }
-awaitArrival(positions);
-Positions end = getEnd();
+        if (positions.isAtOrBefore(getEnd())) {
+            return;
+        }
+        awaitArrival(positions);
+        Positions end = getEnd();
         long[] required = end.values().clone();
         for (LogRange range : end.listRanges(positions, source.getShards())) {
             required[range.shard()] =
@@ -125,11 +127,11 @@ Positions end = getEnd();
     }
 
     /** A read ends at the latest requested cut. If it then waited for the log, so would the requests whose entries have arrived. */
-private void awaitArrival(Positions positions) {
-source.getContext().changes().awaitArrival(getEnd().listRanges(positions, source.getShards()), ARRIVAL_TIMEOUT);
-}
+    private void awaitArrival(Positions positions) {
+        source.getContext().changes().awaitArrival(getEnd().listRanges(positions, source.getShards()), ARRIVAL_TIMEOUT);
+    }
 
-private synchronized boolean appendSet(ChangeSet set) {
+    private synchronized boolean appendSet(ChangeSet set) {
         boolean isNext = set.window().start().equals(getEnd());
         if (isNext) {
             updateSets(chain -> chain.add(set));

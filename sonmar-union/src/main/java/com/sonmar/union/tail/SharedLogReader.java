@@ -110,18 +110,18 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     }
 
     @Override
-public CompletableFuture<Boolean> watchPosition(int shard, long position) {
-if (pollers.get(shard) instanceof ShardPoller poller) {
-CompletableFuture<Boolean> arrival = poller.nextArrival;
-if (poller.end >= 0 && poller.end < position) {
-return arrival.thenCompose(_ -> watchPosition(shard, position));
-}
-}
-return CompletableFuture.completedFuture(true);
-}
+    public CompletableFuture<Boolean> watchPosition(int shard, long position) {
+        if (pollers.get(shard) instanceof ShardPoller poller) {
+            CompletableFuture<Boolean> arrival = poller.nextArrival;
+            if (poller.end >= 0 && poller.end < position) {
+                return arrival.thenCompose(_ -> watchPosition(shard, position));
+            }
+        }
+        return CompletableFuture.completedFuture(true);
+    }
 
-@Override
-public CompletableFuture<Boolean> watchTable(long tableId, List<Long> starts) {
+    @Override
+    public CompletableFuture<Boolean> watchTable(long tableId, List<Long> starts) {
         Watch watch = new Watch(starts, new CompletableFuture<>());
         watchesByTable.merge(
                 tableId,

@@ -11,6 +11,7 @@ import com.sonmar.log.LogReader;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.TableLogReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -108,6 +109,28 @@ class SharedLogReaderTest {
             assertThat(largeEntryCount).hasValue(2);
             assertThat(entries).extracting(DataEntry::position).containsExactly(1L, 1L);
         }
+    }
+
+    @Test
+    void completesAPositionsWatchOnItsArrivalOrWithoutAPoll() {
+        SharedLogReader shared = new SharedLogReader(log);
+        log.commitParts(0, SMALL_PART);
+        assertThat(shared.watchPosition(0, 4)).isDone();
+        startPolling(shared);
+        log.commitParts(0, OTHER_PART);
+        await().until(() -> shared.findTableEnd(SMALL_TABLE_ID, 0, 1, 2) == 1);
+        CompletableFuture<Boolean> watch = shared.watchPosition(0, 4);
+        CompletableFuture<Boolean> laterWatch = shared.watchPosition(0, 5);
+
+        log.commitParts(0, OTHER_PART);
+        shared.watchPosition(0, 3).join();
+        assertThat(watch).isNotDone();
+
+        log.commitParts(0, OTHER_PART);
+        watch.join();
+        assertThat(laterWatch).isNotDone();
+        shared.close();
+        assertThat(laterWatch).succeedsWithin(Duration.ofMinutes(1));
     }
 
     private static void startPolling(SharedLogReader shared) {
