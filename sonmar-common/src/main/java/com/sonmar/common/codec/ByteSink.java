@@ -1,5 +1,6 @@
 package com.sonmar.common.codec;
 
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.WeakPool;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -8,6 +9,7 @@ import java.util.function.Function;
 
 /** A growing little-endian buffer. */
 public final class ByteSink {
+    private static final long MAX_REUSED_BYTES = HeapLimit.REUSED_BUFFER.getBytes();
     private static final WeakPool<ByteSink> POOL = new WeakPool<>(() -> new ByteSink(0));
 
     private ByteBuffer buffer;
@@ -21,11 +23,19 @@ public final class ByteSink {
         return POOL.borrowObject(sink -> {
             sink.reserve(capacity);
             R result = action.apply(sink);
-            // Writers skip padding bytes.
-            Arrays.fill(sink.buffer.array(), 0, sink.size(), (byte) 0);
-            sink.buffer.clear();
+            sink.clearBuffer();
             return result;
         });
+    }
+
+    /** Writers skip padding bytes, so it is zeroed. A very large one is dropped, because small uses could keep it reachable. */
+    private void clearBuffer() {
+        if (buffer.capacity() > MAX_REUSED_BYTES) {
+            buffer = ByteBuffer.allocate(0);
+        } else {
+            Arrays.fill(buffer.array(), 0, size(), (byte) 0);
+        }
+        buffer.clear().order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Returns the buffer with at least {@code byteCount} bytes remaining. It is valid until the next call. */

@@ -28,14 +28,15 @@ public final class WireCodec {
 
     public static <T> byte[] encode(T message, Class<T> type) {
         WireCodec codec = CODECS.get(type);
-        ByteSink sink = new ByteSink(INITIAL_CAPACITY);
-        sink.putInt(codec.structureHash);
         try {
-            codec.root.write(message, sink);
+            return ByteSink.borrowSink(INITIAL_CAPACITY, sink -> {
+                sink.putInt(codec.structureHash);
+                codec.root.write(message, sink);
+                return sink.toBytes();
+            });
         } catch (RuntimeException | StackOverflowError e) {
             throw SonmarException.from(e);
         }
-        return sink.toBytes();
     }
 
     public static <T> T decode(byte[] bytes, Class<T> type) {

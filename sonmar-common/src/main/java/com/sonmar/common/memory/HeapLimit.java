@@ -21,6 +21,7 @@ public enum HeapLimit {
     LOG_READ(1.0 / 1024),
     RESULT_PAGE(1.0 / 128),
     CUBE_SLICE(1.0 / 128),
+    REUSED_BUFFER(1.0 / 256),
     SEGMENT_WRITE(1.0 / 64),
     SEGMENT_LARGE_VALUES(1.0 / 16),
 
