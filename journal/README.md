@@ -109,7 +109,7 @@ Each file here records one design decision: the problem, the options with their 
 - [query-isolation](query-isolation.md): How one query could end a node, and the limits that prevent it.
 - [memory-budget](memory-budget.md): One budget for the heap of a node, and why its accounts cannot deadlock.
 - [memory-leads](memory-leads.md): Suspicions of unbounded memory, and the result of checking each.
-- [resident-memory](resident-memory.md): Why a JVM kept its whole heap resident, and what analysts and compilers cost it.
+- [resident-memory](resident-memory.md): Why a JVM kept its whole heap resident, the off-heap allocator, tails that were read twice, and the garbage of ingest.
 
 ## Processes and operation
 

@@ -128,6 +128,19 @@ Only a third of the gateway's time is in executing the statements, so evaluating
 Two are kept, so that one slow group does not stop the next. A request also costs the gateway about 280 µs and the load generator 330 µs, whatever the groups. 20,000 a second
 would take 12 such cores for those two alone. In a loop, reading its Arrow stream takes 29 µs, routing it 4 µs, and encoding it 39 µs. The rest is spread over the JDK's HTTP server and client, wakeups and the transaction.
 
+### With more clients
+
+We expected 256 clients to form larger groups. One profiled run on 8 cores of a busy AMD EPYC reached 5,827 requests a second, with a median of 39 ms.
+
+| µs a request, with compilation | Total | Largest parts |
+| --- | --- | --- |
+| Gateway | 302 | Reading Arrow 18%, group commits 11%; the JDK's HTTP server with its sockets about 30% |
+| Load generator | 317 | The JDK's HTTP client about 55%, compilation 17%, encoding Arrow 13% |
+| Log nodes | 248 | Compilation 28%; the rest is flat |
+| Workers | 95 | Compilation 20% |
+
+The target leaves 400 µs for all four. So it needs another HTTP server and another client, and no change of the log. Neither is built.
+
 ## Not tried
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for

@@ -398,7 +398,7 @@ Segments were only 4.8 GB of 8.2 to 8.6 GB of native memory.
 The docs have the measured 30 s. The means of the last 60 s were 2.1M, 4.9M and 7.0M changes a second. With three log nodes, single periods of 5 s ranged from 0.6M to 3.2M, and gateways refused writes as overloaded.
 
 The earlier ceiling of 4.5M came with fewer gateways and producers, and is gone. Now no host was over 72% busy, and at every size the busiest log host sent 124 to 153 MB/s, which is about what two of these hosts can exchange.
-That points to the network, but no run with a faster one has confirmed it. A change costs the log nodes about 140 bytes of output, against 22 that it takes in the log; two followers, tiering and the backup explain 88.
+That points to the network, but no run with a faster one has confirmed it. A change costs the log nodes about 140 bytes of output, against 22 that it takes in the log; two followers, tiering and the backup explain 88, and [the two serving groups](resident-memory.md#tails-that-were-read-twice) the rest.
 
 ## Sixth attempt: where the time goes
 

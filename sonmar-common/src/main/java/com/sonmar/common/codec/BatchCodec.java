@@ -26,15 +26,16 @@ public final class BatchCodec {
     }
 
     private static byte[] encodeColumns(Batch batch, VectorCodec.Layout layout) {
-        return ByteSink.borrowSink(Math.toIntExact(64 + batch.columns().size() * (32 + 2L * batch.rowCount())), sink -> {
-            sink.putByte(FORMAT_VERSION);
-            sink.putInt(batch.rowCount());
-            sink.putInt(batch.columns().size());
-            for (Vector column : batch.columns()) {
-                VectorCodec.write(column, layout, sink);
-            }
-            return sink.toBytes();
-        });
+        return ByteSink.borrowSink(
+                Math.toIntExact(64 + batch.columns().size() * (32 + 2L * batch.rowCount())), sink -> {
+                    sink.putByte(FORMAT_VERSION);
+                    sink.putInt(batch.rowCount());
+                    sink.putInt(batch.columns().size());
+                    for (Vector column : batch.columns()) {
+                        VectorCodec.write(column, layout, sink);
+                    }
+                    return sink.toBytes();
+                });
     }
 
     public static Batch decode(byte[] bytes) {
