@@ -54,6 +54,7 @@ These are single runs on a busy AMD EPYC, and include about 130 MiB of the JVM.
 | **Best fit in one reserved range of huge pages** (`NativePool`) | 2,301, 2,568, 2,670 | Chosen. The range is the budget, so fragmentation is within it: what does not fit spills to a file. |
 
 Workers at 3M changes a second confirmed it: with `malloc`, two of them had 3.0 and 4.5 GiB resident beyond a committed heap of about 6 GiB and 6.6 GiB of allocated bytes.
+With the pool, each of twelve had 0.5 GiB beyond its heap and its pool, and the pool was 2 to 13% above the most that a sample saw in use. None spilled, with up to 10.2 GiB in the pool and 19.6 GiB resident.
 In one run of each version of [the command below](#garbage-of-ingest), the pool had 4,184 MiB resident after 4,132 were seen in use, and both workers peaked at 16,926 MiB, against 17,840 with the tuned `malloc`.
 
 Pages that stay free for 45 to 90 s return to the operating system. The spill files already had such an allocator, and now share its code.
