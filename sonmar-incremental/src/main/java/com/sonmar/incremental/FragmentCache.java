@@ -57,7 +57,8 @@ import org.slf4j.LoggerFactory;
 public final class FragmentCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(15);
-    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration PRELOAD_INTERVAL = Duration.ofSeconds(2);
     private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
@@ -164,12 +165,19 @@ public final class FragmentCache implements AutoCloseable {
 
     /**
      * Saves this worker's views in {@code store} from now on. Until {@link #restoreViews} or {@link #skipRestore}, requests wait for up to
-     * {@link #RESTORE_TIMEOUT}, since the first one would fix where the retained changes start.
+     * {@link #RESTORE_TIMEOUT}, since the first one would fix where the retained changes start. They wait only for
+     * {@link #LISTING_TIMEOUT} if the object store is silent.
      */
     public ViewRecovery enableRecovery(CheckpointStore store, Duration cutRetention) {
         ViewRecovery recovery = new ViewRecovery(views, snapshots, runningMemory, store, cutRetention);
         restoreEnd = new CompletableFuture<Boolean>()
                 .completeOnTimeout(false, RESTORE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture.delayedExecutor(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> {
+                    if (!store.hasListedObjects()) {
+                        skipRestore();
+                    }
+                });
         repeatUntilClosed(SAVE_INTERVAL, recovery::saveViews);
         return recovery;
     }

@@ -37,6 +37,8 @@ public final class CheckpointStore {
     /** Whether this worker has to delete expired objects. A scanner never lists them. */
     private volatile boolean mayHaveObjects;
 
+    private volatile boolean hasListedObjects;
+
     /**
      * @param stepMillis when the snapshot of {@code cut} was the table's newest
      * @param states null if they are too large or too old
@@ -54,6 +56,11 @@ public final class CheckpointStore {
         this.workerName = workerName;
         this.clock = clock;
         rootLocation = store.toLocation(objectPrefix + "/views/");
+    }
+
+    /** Returns whether the object store has answered the listing of {@link #readViews}. */
+    public boolean hasListedObjects() {
+        return hasListedObjects;
     }
 
     long getNowMillis() {
@@ -85,8 +92,10 @@ public final class CheckpointStore {
     /** Returns the result of {@code mapper} for the views of each object, which need not be in memory together. */
     <T> List<T> readViews(Function<List<StoredView>, T> mapper) {
         mayHaveObjects = true;
+        List<ObjectName> objects = listObjects();
+        hasListedObjects = true;
         return TaskGroup.mapConcurrently(
-                listObjects().stream().filter(object -> !isExpired(object)).toList(),
+                objects.stream().filter(object -> !isExpired(object)).toList(),
                 MAX_CONCURRENT_READ_COUNT,
                 object -> mapper.apply(readObject(object.location)));
     }

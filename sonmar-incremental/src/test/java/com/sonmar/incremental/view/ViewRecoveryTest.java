@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.codec.ChecksummedCodec;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.incremental.LocalWorker;
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -78,6 +79,17 @@ class ViewRecoveryTest {
         assertThat(result.summary().readRowCount())
                 .as("the changes of the stored state")
                 .isGreaterThan(500);
+    }
+
+    @Test
+    void requestWaitsForARestoreThatOutlastsTheTimeoutOfTheListing() {
+        ViewRecovery recovery = enableRecovery(restarted, "log");
+        restarted.getCache().restoreViews(recovery, Set.copyOf(tables.getCut("orders").listShards()), _ -> {
+            Futures.sleep(Duration.ofSeconds(11));
+            return true;
+        });
+        assertThat(checkRefresh(restarted, NOW + 5 * SECOND, Effort.LOAD_ROWS).getOutcome())
+                .isEqualTo(CacheOutcome.REFRESHED);
     }
 
     @Test
