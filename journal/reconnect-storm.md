@@ -23,3 +23,7 @@ Against two stub servers, the balancer moved no request from one whose health ch
 In a later cold start at 3M changes a second, no gateway left service, but writes fell 55 s behind. In one gateway's profile of that minute, logins took 15 of 113 core-seconds, the compiler 29 and writes 9, against 20 in the next minute.
 **46% of the writes' samples were on virtual threads,** since the executor tested the queue only at the instant of a request. Such a write queues again after each read of its body, and also while it holds one of the two
 cores that admission gives to writes. Requests now stay on platform threads for 5 s after any backlog. The effect of this change alone was not measured.
+
+The next run had that change, and its writes still fell 88 s behind. Four gateways recovered after 25 s. One stayed saturated for 100 s, while clients that had timed out logged in again, up to 9,700 sessions.
+Logins took 21% of a profiled gateway's CPU time in the first 25 s, and 6% in the next minute; the compiler took a fifth throughout. While virtual threads queue, a gateway now admits 25 logins a second for each core,
+which is about 5% of it. This removes only a part of the overload, and its effect alone was not measured either.

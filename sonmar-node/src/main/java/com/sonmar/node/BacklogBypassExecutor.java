@@ -1,6 +1,6 @@
 package com.sonmar.node;
 
-import java.lang.management.ManagementFactory;
+import com.sonmar.common.concurrent.Carriers;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
@@ -8,7 +8,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
  * Runs each task on a virtual thread or, if those have recently queued for their carriers, on a platform thread if one is free. A gateway's
@@ -39,19 +38,13 @@ final class BacklogBypassExecutor implements Executor {
             (task, _) -> Thread.startVirtualThread(task));
 
     BacklogBypassExecutor() {
-        this(createBacklogTest(), System::nanoTime);
+        this(Carriers::hasBacklog, System::nanoTime);
     }
 
     BacklogBypassExecutor(BooleanSupplier hasBacklog, LongSupplier nanoClock) {
         this.hasBacklog = hasBacklog;
         this.nanoClock = nanoClock;
         bypassEndNanos = nanoClock.getAsLong();
-    }
-
-    private static BooleanSupplier createBacklogTest() {
-        VirtualThreadSchedulerMXBean scheduler =
-                ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-        return () -> scheduler.getQueuedVirtualThreadCount() > scheduler.getParallelism();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.sonmar.pgwire;
 
+import com.sonmar.common.concurrent.Carriers;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -28,8 +29,12 @@ public final class PgwireServer implements AutoCloseable {
     private static final int RESERVED_SESSION_COUNT = 16;
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
-    private static final int MAX_LOGIN_COUNT =
-            32 * Math.max(4, Runtime.getRuntime().availableProcessors());
+    private static final int CORE_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
+    private static final int MAX_LOGIN_COUNT = 32 * CORE_COUNT;
+
+    /** A login over TLS takes about 2 ms of CPU time, so logins get a twentieth of saturated cores. */
+    private static final Duration LOGIN_BACKLOG_DELAY = Duration.ofMillis(40).dividedBy(CORE_COUNT);
+
     private static final Duration LOGIN_HOLD_TIME = Duration.ofMillis(500);
     private static final long CLIENT_CHECK_INTERVAL_MILLIS = 1000;
 
@@ -46,7 +51,8 @@ public final class PgwireServer implements AutoCloseable {
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("pgwire-timer").daemon().factory());
 
-    private final LoginLimiter logins = new LoginLimiter(MAX_LOGIN_COUNT, LOGIN_HOLD_TIME, timer);
+    private final LoginLimiter logins =
+            new LoginLimiter(MAX_LOGIN_COUNT, LOGIN_HOLD_TIME, LOGIN_BACKLOG_DELAY, Carriers::hasBacklog, timer);
     private volatile Consumer<CancelKey> foreignCancelHandler = _ -> {};
 
     /**

@@ -84,10 +84,12 @@ class ViewRecoveryTest {
     @Test
     void requestWaitsForARestoreThatOutlastsTheTimeoutOfTheListing() {
         ViewRecovery recovery = enableRecovery(restarted, "log");
-        restarted.getCache().restoreViews(recovery, Set.copyOf(tables.getCut("orders").listShards()), _ -> {
-            Futures.sleep(Duration.ofSeconds(11));
-            return true;
-        });
+        restarted
+                .getCache()
+                .restoreViews(recovery, Set.copyOf(tables.getCut("orders").listShards()), _ -> {
+                    Futures.sleep(Duration.ofSeconds(11));
+                    return true;
+                });
         assertThat(checkRefresh(restarted, NOW + 5 * SECOND, Effort.LOAD_ROWS).getOutcome())
                 .isEqualTo(CacheOutcome.REFRESHED);
     }
