@@ -4,14 +4,17 @@ import java.time.Duration;
 
 /**
  * Decides which shapes a gateway refuses while the cluster lacks the capacity for some of them. Workers run the cheapest work first, so
- * the costliest shapes become late, and their queries would take all of the clients' connections. One query of each such shape
- * keeps running, and its end admits the shape again. See journal/backlog.md. Not thread-safe.
+ * the costliest shapes become late, and their queries would take all of the clients' connections. A limited number of them
+ * keep running, as their views' catch-up, and a timely answer admits a shape again. See journal/backlog.md. Not thread-safe.
  */
 final class LateQueries {
     private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Fewer late queries take few connections. */
-    private static final int MIN_LATE_COUNT = 64;
+    /** This many late queries take few connections. */
+    private static final int MAX_LATE_COUNT = 64;
+
+    /** A starved shape runs one query after this time even beyond {@link #MAX_LATE_COUNT}, since it may be cheaper than the others. */
+    private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** The backlog of a failover ends sooner. As many windows without a backlog end the overload. */
     private static final int MIN_CONGESTED_WINDOW_COUNT = 10;
@@ -47,7 +50,7 @@ final class LateQueries {
         if (windowCount == 0) {
             return false;
         }
-        if (lateCount + refusalCount / windowCount < MIN_LATE_COUNT) {
+        if (lateCount + refusalCount / windowCount < MAX_LATE_COUNT) {
             calmWindowCount = (int) Math.min(calmWindowCount + windowCount, MIN_CONGESTED_WINDOW_COUNT);
             if (calmWindowCount == MIN_CONGESTED_WINDOW_COUNT) {
                 congestedWindowCount = 0;
@@ -80,6 +83,8 @@ final class LateQueries {
         private long lastAnswerWindowIndex;
         private int currentAnswerCount;
         private int previousAnswerCount;
+        private boolean isStarved;
+        private long retryNanos;
 
         Shape(long firstSeenNanos) {
             this.firstSeenNanos = firstSeenNanos;
@@ -88,13 +93,24 @@ final class LateQueries {
         /** Counts an arrival, and returns whether it is refused. */
         boolean refusesArrival(long nowNanos) {
             arrivalCount++;
-            return refusesQuery(shapeLateCount, nowNanos);
+            return refusesQuery(shapeLateCount, isStarved && nowNanos - retryNanos < 0 ? lateCount : 0, nowNanos);
         }
 
-        /** Returns whether a query is refused that has {@code olderLateCount} before it. A shape may have a late query for each answer a second. */
-        boolean refusesQuery(int olderLateCount, long nowNanos) {
-            rotateAnswerCounts();
-            boolean isRefused = olderLateCount > Math.max(currentAnswerCount, previousAnswerCount)
+        /** Returns whether a new query counts as late from its start. */
+        boolean isStarved() {
+            return isStarved && isOverloaded();
+        }
+
+        /** Returns whether a query that is far too late is refused, given the older ones of this shape and of all shapes that are kept. */
+        boolean refusesLateQuery(int shapeKeptCount, int keptCount, long nowNanos) {
+            isStarved = countRecentAnswers() == 0;
+            retryNanos = nowNanos + RETRY_DELAY_NANOS;
+            return refusesQuery(shapeKeptCount, isStarved ? keptCount : 0, nowNanos);
+        }
+
+        /** A shape may have a further late query for each timely answer a second. */
+        private boolean refusesQuery(int ownLateCount, int competingCount, long nowNanos) {
+            boolean isRefused = (ownLateCount > countRecentAnswers() || competingCount >= MAX_LATE_COUNT)
                     && isOverloaded()
                     && nowNanos - firstSeenNanos >= MIN_SHAPE_AGE_NANOS;
             refusalCount += isRefused ? 1 : 0;
@@ -106,10 +122,18 @@ final class LateQueries {
             lateCount += difference;
         }
 
-        void recordAnswer() {
+        void recordAnswer(boolean isTimely) {
             answerCount++;
+            if (isTimely) {
+                isStarved = false;
+                rotateAnswerCounts();
+                currentAnswerCount++;
+            }
+        }
+
+        private int countRecentAnswers() {
             rotateAnswerCounts();
-            currentAnswerCount++;
+            return Math.max(currentAnswerCount, previousAnswerCount);
         }
 
         private void rotateAnswerCounts() {

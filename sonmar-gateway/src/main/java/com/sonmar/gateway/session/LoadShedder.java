@@ -69,8 +69,7 @@ public final class LoadShedder {
 
     private void advanceTime(long nowNanos) {
         while (!runningTickets.isEmpty() && nowNanos - runningTickets.getFirst().startNanos > LATE_QUERY_NANOS) {
-            lateTickets.add(runningTickets.removeFirst());
-            requireNonNull(lateTickets.getLast().shape).addLateQueries(1);
+            addLateTicket(runningTickets.removeFirst());
         }
         detector.advanceTime(nowNanos, pendingCount);
         if (lateQueries.advanceTime(nowNanos)) {
@@ -78,14 +77,21 @@ public final class LoadShedder {
         }
     }
 
-    /** A shape's oldest queries are kept, since the others mostly wait for the same steps. */
+    private void addLateTicket(Ticket ticket) {
+        lateTickets.add(ticket);
+        requireNonNull(ticket.shape).addLateQueries(1);
+    }
+
+    /** The oldest queries are kept, since the others of their shapes mostly wait for the same steps. */
     private void interruptLateQueries(long nowNanos) {
-        Multiset<LateQueries.Shape> olderCounts = HashMultiset.create();
+        Multiset<LateQueries.Shape> keptShapes = HashMultiset.create();
         for (Ticket ticket : lateTickets) {
             LateQueries.Shape shape = requireNonNull(ticket.shape);
             if (nowNanos - ticket.startNanos > MIN_INTERRUPTED_QUERY_NANOS
-                    && shape.refusesQuery(olderCounts.add(shape, 1), nowNanos)) {
+                    && shape.refusesLateQuery(keptShapes.count(shape), keptShapes.size(), nowNanos)) {
                 ticket.interruptQuery();
+            } else {
+                keptShapes.add(shape);
             }
         }
     }
@@ -108,7 +114,7 @@ public final class LoadShedder {
 
     private static SonmarException createLateShapeRefusal() {
         return SqlState.INSUFFICIENT_RESOURCES.toException(
-                "the cluster is overloaded, and an earlier query of this shape has run for over %d ms; retry later",
+                "the cluster is overloaded, and queries of this shape take over %d ms; retry later",
                 Duration.ofNanos(LATE_QUERY_NANOS).toMillis());
     }
 
@@ -133,7 +139,11 @@ public final class LoadShedder {
                     checkCapacity(known, startNanos);
                     shape = known;
                     pendingCount++;
-                    runningTickets.add(this);
+                    if (known.isStarved()) {
+                        addLateTicket(this);
+                    } else {
+                        runningTickets.add(this);
+                    }
                 }
             }
         }
@@ -198,7 +208,7 @@ public final class LoadShedder {
                 if (shape instanceof LateQueries.Shape answered) {
                     advanceTime(nowNanos);
                     detector.recordAnswer(nowNanos - startNanos);
-                    answered.recordAnswer();
+                    answered.recordAnswer(nowNanos - startNanos <= LATE_QUERY_NANOS);
                 } else if (nowNanos - startNanos < FAST_QUERY_NANOS) {
                     addShape(shapeHash, startNanos);
                 }

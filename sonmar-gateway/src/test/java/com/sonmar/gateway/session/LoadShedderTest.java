@@ -12,7 +12,10 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A simulated cluster answers queries in their order of arrival. Rates are in queries a millisecond. */
@@ -152,6 +155,41 @@ class LoadShedderTest {
         assertThat(runStarvedLoad(1)).isZero();
     }
 
+    @Test
+    void manyStarvedShapesShareTheLateQueriesUntilOneIsAnsweredInTime() {
+        List<Long> shapes = LongStream.range(100, 300).boxed().toList();
+        shapes.forEach(this::learnShape);
+        runLoad(60, 1, CAPACITY);
+        assertThat(startQueries(shapes)).isEqualTo(200);
+        runLoad(13, 1, CAPACITY);
+        starvedTickets.forEach(LoadShedder.Ticket::endQuery);
+        starvedTickets.clear();
+        assertThat(startQueries(shapes)).isEqualTo(64);
+
+        starvedTickets.removeFirst().recordSuccess(shapes.getFirst());
+        assertThat(startQueries(shapes.reversed())).isEqualTo(2);
+        assertThat(startQueries(Collections.nCopies(5, shapes.getFirst()))).isEqualTo(5);
+
+        runLoad(10, 1, CAPACITY);
+        assertThat(startQueries(Collections.nCopies(5, shapes.get(100)))).isEqualTo(1);
+    }
+
+    /** Starts a query of each of {@code shapes} that does not end by itself, and returns how many are admitted. */
+    private int startQueries(List<Long> shapes) {
+        int admittedCount = 0;
+        for (long shapeHash : shapes) {
+            LoadShedder.Ticket ticket = shedder.new Ticket();
+            try {
+                ticket.startQuery(shapeHash);
+                starvedTickets.add(ticket);
+                admittedCount++;
+            } catch (SonmarException e) {
+                assertThat(e.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+            }
+        }
+        return admittedCount;
+    }
+
     private boolean runStarvedQuery(int seconds) {
         runStarvedLoad(seconds);
         Futures.checkInterrupted();
@@ -168,15 +206,8 @@ class LoadShedderTest {
     private int runStarvedLoad(int seconds) {
         int refusalCount = 0;
         for (int second = 0; second < seconds; second++) {
-            for (int index = 0; index < STARVED_QUERIES_PER_SECOND; index++) {
-                LoadShedder.Ticket ticket = shedder.new Ticket();
-                try {
-                    ticket.startQuery(COSTLY_SHAPE);
-                    starvedTickets.add(ticket);
-                } catch (SonmarException _) {
-                    refusalCount++;
-                }
-            }
+            refusalCount += STARVED_QUERIES_PER_SECOND
+                    - startQueries(Collections.nCopies(STARVED_QUERIES_PER_SECOND, COSTLY_SHAPE));
             assertThat(runLoad(1, 1, CAPACITY)).isEqualTo(new Counts(1000, 0));
         }
         return refusalCount;
