@@ -20,3 +20,19 @@ A view reads each row once at each edge of its window, however often it is refre
 | A worker cancels steps that have waited too long | Not built. The other workers of the group have computed their parts by then, and a view that is behind could never catch up. |
 | A worker refuses late refreshes, and steps their views in the background | Not built. The gateway's queue hides most of the backlog from the workers, and lookups and scans would not be covered. |
 | Workers run the cheapest work first, and a gateway refuses a shape while its earlier queries are late | Chosen. Nothing is canceled, the late query is the view's catch-up, and no call changes. |
+
+The rules:
+
+1. A step of over 40,000 rows runs inline only while the pool has no queue and half of the carriers are free. While many steps wait, a start takes its turn behind them, and no longer a third of the cores from threads of its own.
+2. After 10 s with 64 queries that are over 1 s late, a gateway refuses a shape that has more late queries than timely answers. It does not in an outage, while the backlog shrinks, or in a shape's first minute.
+3. Of the queries that are 2 s late, the 64 oldest continue, and at most one for each shape without timely answers. Such a shape is tried again when there is room, or every 10 s.
+4. When a step is canceled, the next one follows the running steps before it. It used to start from the view's state, and so repeated a running catch-up.
+
+## Method
+
+The standard workload ran on 8 virtual AMD EPYC cores, with a switch that turned the rules on and off within one run. Each figure is one phase of one run.
+
+The first attempts restricted both workers to 2 cores at 400,000 and 500,000 changes/s. That did not reproduce the problem. Workers that use 3 cores when they have them held the load on 2, with a p99 of 0.4 to 1.7 s,
+because reads of the log grow and become cheaper. On 1 core they answered 15 to 45%, and cheap deltas took over a second although their scans took 9 ms. Two thirds of the requests for views were then hedges between the two starved workers.
+
+The later runs have 100,000 changes/s, 2 cores for each worker, and a build in which each scan also spins in proportion to its rows. That stands for a higher rate of changes in the steps alone.
