@@ -1,19 +1,28 @@
 package com.sonmar.worker;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.dispatch.ServingGroup;
+import com.sonmar.dispatch.WorkerAssignment;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.log.LogClient;
+import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Probes the log and the endpoints of the object store, from this node and from the workers. Thread-safe. */
 final class DependencyProbes implements IsolationMonitor.Probes {
@@ -23,9 +32,11 @@ final class DependencyProbes implements IsolationMonitor.Probes {
     private final NodeContext context;
     private final LogClient log;
     private final ObjectStore store;
+    private final Supplier<WorkerAssignment> assignment;
     private CompletableFuture<String[]> peerReply = CompletableFuture.completedFuture(new String[0]);
 
-    DependencyProbes(NodeContext context, LogClient log, ObjectStore store) {
+    DependencyProbes(NodeContext context, LogClient log, ObjectStore store, Supplier<WorkerAssignment> assignment) {
+        this.assignment = assignment;
         this.context = context;
         this.log = log;
         this.store = store;
@@ -42,17 +53,45 @@ final class DependencyProbes implements IsolationMonitor.Probes {
     }
 
     @Override
-    public List<Set<String>> probePeers() {
-        return context.metadata().getMembership().getMembers(Role.WORKER).stream()
+    public IsolationMonitor.PeerResults probePeers() {
+        List<Member> peers = context.metadata().getMembership().getMembers(Role.WORKER).stream()
                 .filter(worker -> !worker.name().equals(context.self().name()))
-                .map(worker -> context.rpcClient()
-                        .call(worker.rpcAddress(), WorkerProtocol.PROBE_DEPENDENCIES, true, TIMEOUT.multipliedBy(2))
-                        .thenApply(names -> List.of(Set.of(names)))
-                        .exceptionally(_ -> List.of()))
-                .toList()
-                .stream()
-                .flatMap(reply -> Futures.getResult(reply).stream())
                 .toList();
+        Map<Member, Set<String>> results = new HashMap<>();
+        Maps.toMap(peers, this::probePeer)
+                .forEach((peer, reply) -> Futures.getResult(reply).ifPresent(names -> results.put(peer, names)));
+        return new IsolationMonitor.PeerResults(
+                List.copyOf(results.values()),
+                listReplacements(peers).stream()
+                        .filter(results.keySet()::containsAll)
+                        .map(workers -> workers.stream()
+                                .flatMap(worker -> requireNonNull(results.get(worker)).stream())
+                                .collect(Collectors.toSet()))
+                        .toList());
+    }
+
+    private CompletableFuture<Optional<Set<String>>> probePeer(Member worker) {
+        return context.rpcClient()
+                .call(worker.rpcAddress(), WorkerProtocol.PROBE_DEPENDENCIES, true, TIMEOUT.multipliedBy(2))
+                .thenApply(names -> Optional.of(Set.of(names)))
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    /** Returns the other serving groups. Any one worker replaces a scanner, or a worker if there is no other group. */
+    private List<List<Member>> listReplacements(List<Member> peers) {
+        if (context.self().role() == Role.WORKER && !peers.isEmpty()) {
+            WorkerAssignment current = assignment.get();
+            List<List<Member>> groups = peers.stream()
+                    .map(current::findGroup)
+                    .distinct()
+                    .filter(group -> group != current.findGroup(context.self()))
+                    .map(ServingGroup::getPlannedMembers)
+                    .toList();
+            if (!groups.isEmpty()) {
+                return groups;
+            }
+        }
+        return peers.stream().map(List::of).toList();
     }
 
     /** In a shared outage every node asks, so concurrent requests share one probe. */

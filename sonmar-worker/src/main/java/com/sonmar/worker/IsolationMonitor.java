@@ -1,9 +1,12 @@
 package com.sonmar.worker;
 
 import com.sonmar.common.error.SqlState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +18,12 @@ import org.slf4j.LoggerFactory;
 final class IsolationMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(IsolationMonitor.class);
 
+    /** An overloaded dependency fails many workers' probes for seconds. If each group lost one, the others would load its shards from it. */
+    static final Duration SUBSTITUTION_DELAY = Duration.ofSeconds(20);
+
     private final Probes probes;
+    private final LongSupplier nanoClock;
+    private long lastConnectedNanos;
     private volatile Set<String> isolatingDependencies = Set.of();
 
     /** Each method blocks for a bounded time, and returns the names of unreachable dependencies. */
@@ -25,12 +33,19 @@ final class IsolationMonitor {
 
         Set<String> probeAll();
 
-        /** Returns {@link #probeAll} of each other worker that replies. */
-        List<Set<String>> probePeers();
+        PeerResults probePeers();
     }
 
-    IsolationMonitor(Probes probes) {
+    /**
+     * @param workers {@link Probes#probeAll} of each other worker that has replied
+     * @param replacements the union of those results for each set of workers that can take this node's work without loading rows
+     */
+    record PeerResults(List<Set<String>> workers, List<Set<String>> replacements) {}
+
+    IsolationMonitor(Probes probes, LongSupplier nanoClock) {
         this.probes = probes;
+        this.nanoClock = nanoClock;
+        lastConnectedNanos = nanoClock.getAsLong();
     }
 
     boolean isIsolated() {
@@ -63,14 +78,17 @@ final class IsolationMonitor {
     /** A dependency must fail both before and after a peer reaches it, or a shared outage has only begun or ended. */
     private Set<String> findIsolatingDependencies() {
         Set<String> before = probes.probeSuspects();
-        if (before.isEmpty()) {
-            return before;
+        if (!before.isEmpty()) {
+            PeerResults peers = probes.probePeers();
+            Set<String> after = probes.probeAll();
+            Predicate<Set<String>> isBetter = peer -> after.containsAll(peer)
+                    && before.stream().anyMatch(name -> after.contains(name) && !peer.contains(name));
+            if (peers.workers.stream().anyMatch(isBetter)) {
+                boolean isLasting = nanoClock.getAsLong() - lastConnectedNanos >= SUBSTITUTION_DELAY.toNanos();
+                return isLasting || peers.replacements.stream().anyMatch(isBetter) ? after : Set.of();
+            }
         }
-        List<Set<String>> peerResults = probes.probePeers();
-        Set<String> after = probes.probeAll();
-        boolean hasBetterPeer = peerResults.stream()
-                .anyMatch(peer -> after.containsAll(peer)
-                        && before.stream().anyMatch(name -> after.contains(name) && !peer.contains(name)));
-        return hasBetterPeer ? after : Set.of();
+        lastConnectedNanos = nanoClock.getAsLong();
+        return Set.of();
     }
 }

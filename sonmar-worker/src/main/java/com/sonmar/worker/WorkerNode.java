@@ -127,8 +127,6 @@ public final class WorkerNode implements RoleService {
         log = new OffloadingLogClient(
                 walClient, new OffloadStore(store, context.metadata().getClusterInfo()));
         archive = new Archive(store);
-        probes = new DependencyProbes(context, log, store);
-        isolation = new IsolationMonitor(probes);
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         sharedLog = new SharedLogReader(log);
         tails = new TailStore(sharedLog, archive, memory);
@@ -153,6 +151,8 @@ public final class WorkerNode implements RoleService {
                 false);
 
         workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
+        probes = new DependencyProbes(context, log, store, workers::getAssignment);
+        isolation = new IsolationMonitor(probes, System::nanoTime);
         ChangeReader changes = new ChangeReader(archive, tails, archiveReader, columnCache, locator);
         cache = new FragmentCache(
                 new StoreContext(
