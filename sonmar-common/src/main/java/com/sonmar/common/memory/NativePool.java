@@ -85,7 +85,7 @@ final class NativePool {
     private void scheduleDiscard() {
         if (!isDiscardScheduled) {
             isDiscardScheduled = true;
-            CompletableFuture.delayedExecutor(DISCARD_INTERVAL_SECONDS, TimeUnit.SECONDS)
+            CompletableFuture.delayedExecutor(DISCARD_INTERVAL_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
                     .execute(this::discardIdlePages);
         }
     }
