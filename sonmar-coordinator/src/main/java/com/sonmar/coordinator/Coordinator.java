@@ -63,6 +63,7 @@ public final class Coordinator implements AutoCloseable {
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
     private final Subscription subscription;
+    private final Thread samplingThread;
 
     private Coordinator(
             MetadataClient metadata,
@@ -87,6 +88,7 @@ public final class Coordinator implements AutoCloseable {
         userLimits = new UserLimits(settings);
         views = new ViewRouter(new CacheClient(workers));
         summaryAdvisor = new SummaryAdvisor(archive, new MaintenanceClient(rpc, metadata), settings);
+        samplingThread = Thread.ofVirtual().name("cut-sampling").unstarted(cuts::sampleCuts);
         subscription = catalogStore.addListener(_ -> catalogChanges.release());
     }
 
@@ -101,6 +103,11 @@ public final class Coordinator implements AutoCloseable {
         Coordinator coordinator = new Coordinator(metadata, rpc, log, archive, memory, settings);
         coordinator.adoptionThread.start();
         return coordinator;
+    }
+
+    /** Starts the periodic cuts that {@link CutResolver#resolveTime} needs. */
+    public void startCutSampling() {
+        samplingThread.start();
     }
 
     public CutResolver getCutResolver() {
@@ -173,6 +180,7 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public void close() {
         subscription.close();
+        samplingThread.interrupt();
         adoptionThread.interrupt();
         summaryAdvisor.close();
         cuts.close();

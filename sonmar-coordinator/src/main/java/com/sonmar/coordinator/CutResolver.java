@@ -53,6 +53,11 @@ public interface CutResolver {
         }
     }
 
+    /** Pins the latest known cut at or before a time. Throws SQLSTATE 72000 if there is none shortly before it, and 22023 for a future time. */
+    default PinnedCut resolveTime(long timestampMicros) {
+        throw new UnsupportedOperationException("this resolver keeps no history of cuts");
+    }
+
     /** Returns the catalog version that fresh cuts currently use. It may be stale. */
     Catalog getCatalog();
 

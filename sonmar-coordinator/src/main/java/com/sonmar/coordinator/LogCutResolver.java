@@ -52,6 +52,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private final InstantSource clock;
     private final Duration retention;
     private final CutRoundBatcher batcher;
+    private final CutHistory history;
     private final AtomicLong lastTimestampMicros = new AtomicLong();
 
     /** The version of fresh cuts, with a pin that lets queries pin it without a remote call. */
@@ -76,6 +77,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         this.log = log;
         this.clock = clock;
         this.retention = retention;
+        history = new CutHistory(retention);
         batcher = new CutRoundBatcher(log::runCutRound, maxQueryDelay, Ticker.systemTicker());
     }
 
@@ -132,6 +134,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 }
             }
             if (cut != null) {
+                history.addRecentCut(cut.getCut());
                 return cut;
             }
         }
@@ -173,6 +176,37 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 throw e;
             }
             return openSavedCut(cut).orElseThrow(() -> e);
+        }
+    }
+
+    @Override
+    public PinnedCut resolveTime(long timestampMicros) {
+        if (timestampMicros > Math.max(toEpochMicros(clock.instant()), lastTimestampMicros.get())) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException("the time of a cut must not be in the future");
+        }
+        return resolveCut(history.getCutAt(timestampMicros));
+    }
+
+    /** Adds a cut to the history at each interval, until the thread is interrupted. */
+    void sampleCuts() {
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                Futures.sleep(history.getSampleInterval());
+                sampleCut();
+            } catch (SonmarException _) {
+                // The history has a gap while the log is down.
+            }
+        }
+    }
+
+    /** Unlike a statement, it neither completes a barrier nor waits for the metadata. */
+    void sampleCut() {
+        if (adopted instanceof PinnedCatalog current) {
+            CutRound round = Futures.getResult(log.runCutRound());
+            if (round.barrierVersion() == current.catalog().getContentVersion()) {
+                history.addSample(
+                        new Cut(current.catalog().getVersion(), round.positions(), toEpochMicros(clock.instant())));
+            }
         }
     }
 

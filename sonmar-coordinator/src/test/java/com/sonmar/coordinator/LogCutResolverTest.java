@@ -63,6 +63,28 @@ class LogCutResolverTest {
     }
 
     @Test
+    void findsTheLatestCutShortlyBeforeATime() {
+        long firstMicros = takeFreshCut().timestampMicros();
+        now = now.plusSeconds(1);
+        catalogs.add(new Catalog(1, 1, List.of()));
+        log.writeBarrier(1).join();
+        resolver.sampleCut();
+        now = now.plusSeconds(1);
+        resolver.adopt(catalogs.getLast());
+        resolver.sampleCut();
+        now = now.plusSeconds(60);
+
+        try (PinnedCut first = resolver.resolveTime(firstMicros + 1_999_999);
+                PinnedCut second = resolver.resolveTime(firstMicros + 2_000_000)) {
+            assertThat(first.getCut().timestampMicros()).isEqualTo(firstMicros);
+            assertThat(second.getCut().catalogVersion()).isEqualTo(1);
+        }
+        assertThatThrownBy(() -> resolver.resolveTime(firstMicros - 1)).hasMessageContaining("has no cut");
+        assertThatThrownBy(() -> resolver.resolveTime(firstMicros + 8_000_000)).hasMessageContaining("has no cut");
+        assertThatThrownBy(() -> resolver.resolveTime(firstMicros + 63_000_000)).hasMessageContaining("future");
+    }
+
+    @Test
     void openCutKeepsItsVersionPinned() {
         try (PinnedCut cut = resolver.resolveFreshCut()) {
             resolver.adopt(new Catalog(2, 0, List.of()));

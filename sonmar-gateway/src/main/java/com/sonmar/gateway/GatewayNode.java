@@ -179,7 +179,9 @@ public final class GatewayNode implements RoleService {
     }
 
     public static GatewayNode start(NodeContext context) {
-        return new GatewayNode(context);
+        GatewayNode gateway = new GatewayNode(context);
+        gateway.coordinator.startCutSampling();
+        return gateway;
     }
 
     public int getSqlPort() {

@@ -17,8 +17,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +73,8 @@ final class RelationRows {
                 .filter(account -> !account.columnGrants().isEmpty())
                 .toList();
         return snapshot.streamRelations()
-                .flatMap(relation -> Stream.concat(
+                .flatMap(relation -> Streams.concat(
+                        listDroppedAttributes(relation),
                         relation.columns().stream()
                                 .map(column -> createAttribute(relation.oid(), column, column.id())
                                         .set("attnotnull", !column.nullable())
@@ -83,6 +86,20 @@ final class RelationRows {
                         Streams.mapWithIndex(
                                 relation.getKeyColumns().stream(),
                                 (column, index) -> createAttribute(relation.getKeyOid(), column, index + 1))));
+    }
+
+    /** pg_dump requires that the numbers of a relation's columns have no gap. */
+    private static Stream<CatalogRow> listDroppedAttributes(CatalogRelation relation) {
+        Set<Integer> ids = relation.columns().stream().map(Column::id).collect(Collectors.toSet());
+        return IntStream.range(1, ids.stream().max(Integer::compare).orElse(0))
+                .filter(id -> !ids.contains(id))
+                .mapToObj(id -> createAttribute(
+                                relation.oid(),
+                                new Column(id, "........pg.dropped." + id + "........", DataType.INTEGER, true),
+                                id)
+                        .set("atttypid", 0)
+                        .set("attstattarget", 0)
+                        .set("attisdropped", true));
     }
 
     static Stream<CatalogRow> listDefaults(CatalogSnapshot snapshot) {

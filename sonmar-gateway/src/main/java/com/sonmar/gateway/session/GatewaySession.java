@@ -8,9 +8,12 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.format.TextFormat;
 import com.sonmar.gateway.http.RequestClient;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SearchPath;
@@ -37,11 +40,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
 public final class GatewaySession implements Session {
+
+    private static final Pattern CUT_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
     private final SessionServices services;
     private final User user;
@@ -428,6 +434,10 @@ public final class GatewaySession implements Session {
     void setVariable(String name, @Nullable String value, boolean local) {
         SessionVariable variable = variables.getWritableVariable(name);
         if (variable == SessionVariable.CUT && value != null && !value.isEmpty() && !Cut.hasTokenPrefix(value)) {
+            if (isCutTime(value)) {
+                setVariable(name, findCutToken(value), local);
+                return;
+            }
             // A misspelled name fails here, and not at each later query.
             services.cutResolver().resolveReference(value).close();
         }
@@ -452,6 +462,20 @@ public final class GatewaySession implements Session {
                                 Client.Severity.WARNING,
                                 SqlState.WARNING,
                                 "gateway " + gateway.name() + " did not reply, so its sessions are left out"));
+    }
+
+    /** The name of a saved cut may also look like a time, and takes precedence. */
+    private boolean isCutTime(String value) {
+        return CUT_TIME.matcher(value).lookingAt()
+                && cuts.getSharedCut().getCatalog().findSavedCut(value).isEmpty();
+    }
+
+    /** A time becomes a token at once, so that all later queries read one cut. */
+    private String findCutToken(String time) {
+        Value timestamp = new TextFormat(getTimeZone()).parse(DataType.TIMESTAMPTZ, time);
+        try (PinnedCut cut = services.cutResolver().resolveTime((Long) requireNonNull(timestamp.object()))) {
+            return cuts.formatToken(cut);
+        }
     }
 
     private void checkRole(String roleName) {

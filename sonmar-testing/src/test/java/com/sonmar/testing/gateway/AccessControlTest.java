@@ -61,6 +61,21 @@ class AccessControlTest {
     }
 
     @Test
+    void readsTheCutOfATime() throws Exception {
+        try (SqlClient client = new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl()))) {
+            client.execute(
+                    "CREATE TABLE timed (id int PRIMARY KEY); INSERT INTO timed VALUES (1); SET TimeZone = 'Asia/Tokyo'");
+            String time = client.queryValue("SELECT localtimestamp::text");
+            client.execute("DROP TABLE timed");
+
+            client.execute("SET sonmar.cut = '" + time + "'");
+            assertThat(client.queryRows("TABLE timed")).containsExactly(List.of("1"));
+            assertThat(client.queryValue("SHOW sonmar.cut")).isEqualTo(client.queryValue("SHOW sonmar.last_cut"));
+            client.assertFails("72000", "SET sonmar.cut = '2020-01-01'");
+        }
+    }
+
+    @Test
     @Order(2)
     @OutsidePrograms.Required
     void listsAccessInPsql(@TempDir Path directory) throws Exception {

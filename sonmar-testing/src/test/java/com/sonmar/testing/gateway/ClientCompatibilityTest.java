@@ -158,8 +158,8 @@ class ClientCompatibilityTest {
             postgres.execute("CREATE DATABASE restored");
             sonmar.execute("""
                     CREATE SCHEMA shop; SET search_path = shop;
-                    CREATE TABLE items (id int PRIMARY KEY, tags text[] DEFAULT '{}', price numeric(5,2) NOT NULL);
-                    INSERT INTO items VALUES (1, '{a,"b c"}', 1.5), (2, NULL, 20);
+                    CREATE TABLE items (dropped int, id int PRIMARY KEY, tags text[] DEFAULT '{}', price numeric(5,2) NOT NULL);
+                    ALTER TABLE items DROP dropped; INSERT INTO items VALUES (1, '{a,"b c"}', 1.5), (2, NULL, 20);
                     CREATE VIEW report AS SELECT 0 AS id; CREATE VIEW cheap AS SELECT id FROM items WHERE price < 10;
                     CREATE OR REPLACE VIEW report AS TABLE cheap; GRANT SELECT ON report TO analyst""");
             try {
