@@ -71,6 +71,7 @@ Each file here records one design decision: the problem, the options with their 
 - [packed-states](packed-states.md): What a worker does before it evicts a view.
 - [change-reads](change-reads.md): How long a refresh waits for the log's changes.
 - [cold-start](cold-start.md): What a cold start spends: the compiler, the backlog and first executions.
+- [segment-loads](segment-loads.md): How workers avoid writing the same segments twice, and downloading other shards' rows.
 - [segment-files](segment-files.md): Why a worker's rows do not outlive its process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.

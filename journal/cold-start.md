@@ -52,7 +52,8 @@ Unit tests count the rows or the checkpoints of the first three. The noise of th
 ## A restart of all workers
 
 The restore of the saved views took 14 s, of which about 1 s was its own CPU time. Requests stopped waiting after 10 s, so they could open the stores at a newer snapshot than the saved states need.
-A wait of 25 s was reverted: it also held every request while the object store was silent, and `IsolatedWorkerTest` failed. A separate timeout for the listing is untried. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
+A wait of 25 s was reverted: it also held every request while the object store was silent, and `IsolatedWorkerTest` failed. The listing now has the timeout of 10 s, and the rest that of 25 s. On 8 saturated cores the restore of 2,800 views later took 9.9 s, although a new JVM decodes and plans 2,635 in 1.8 s of CPU time. The two workers also sent each other the views that both had just restored, until a timeout of 30 s; only a worker that has been warm does so now.
+A worker whose peers have all just started no longer waits for its compiler either, which had kept it out of service for 11 to 13 s.
 
 ## One worker fails
 
@@ -72,10 +73,32 @@ The machine then stalled, so the run did not show that worker taking its views b
 | --- | --- |
 | [Segment files](segment-files.md) | They delayed the log, and shortened only this restart. |
 | Reordering a segment's columns together, as bit fields of 64-bit words (bb055cf0) | 116 to 119 ns a row against 120 to 128, in three alternating runs of one thread. Two scatters replace 14, but each column then makes two passes over 4 MB. Reverted. |
+| A circular scan, in which all long jobs read each segment together and share its bit slices (c709beb2) | 308 wide first executions over 105M rows took 20.2 core-seconds against 21.1, and 20.4 with an LRU index cache; 19.7 against 21.0 in another pair. Building slices is under a tenth of their time, and all jobs would end late together. Reverted. |
+| `-XX:Tier4LoadFeedback=1000`, so that a long queue does not raise C2's thresholds | 73,268 failed panels against 70,838. The hottest loop was queued at once, and waited there for 11 s. |
+
+## What remains between this and 30 s
+
+The window is now [written once](segment-loads.md). The scans that fill cubes also moved from the lowest thread priority to that of loads, since the holiday panels that wait for them hold connections too. That follows from the code, and was not measured.
+
+This is the last run of that entry: both workers' core-seconds in its first 50 s, for a window of 81M rows and 600 queries/s.
+
+| Work | Core-seconds | At 1M changes/s, extrapolated by rows |
+| --- | --- | --- |
+| First executions and the steps of the backlog | 50 | 330 or more |
+| JIT compilers | 50 | 50 |
+| Garbage collection | 22 | Unknown; the heaps were 4 GB |
+| Reading, writing and folding the loaded rows | 17 | 110 |
+| Other scans, previous versions and the object store's client | 24, much of it not yet compiled | Unknown |
+
+The client serves its newest panel first, so no panel fails only if the whole backlog has drained after 30 s. 32 cores have 960 core-seconds in that time. A steady load of 24 cores leaves 240 of them, and the table has over 490.
+**So the target needs first executions that read no rows, or half the steady load.** No single loop is left: in a harness, sums on bit slices took about a third of the first executions, and sketches, products, joins and single stores each a tenth to a fifth.
+One pass for all literals of a shape would save about 55 core-seconds by our estimate, and was not built.
+
+With fewer cores than nodes, the compilers share their worker's priority. In two such runs at 250,000 changes/s they got about 0.15 cores for each worker in the first 20 s; in the second, about half of the Java samples were not yet compiled by C2.
+On 8 cores, a restart of both workers was no faster than a first start: it recovered after 55 to 60 s, and its compilers took 58 core-seconds of the first 40 s.
 
 ## Not done
 
-- Both serving groups load the same window. Copying segments from the other group would cost a few percent of writing them, and would serve a worker's return too.
 - Top products and distinct counts still make one pass for the company, one for all regions together, and about half of one for each channel.
 - Slow wide panels hold all of a client's connections, so the panels of single stores fail with them.
 - Workers of `sonmar configure` were about 5.5 GiB above their heap and off-heap budgets at 3M changes/s. [Fragmentation in `malloc`](resident-memory.md#off-heap-memory-beyond-its-budget) was later confirmed.

@@ -20,7 +20,7 @@ A restored state needs the changes since its positions. Tiering has often passed
 
 Reading the log below that snapshot would serve append-only tables. A keyed table also needs each key's previous version, which the newest snapshot has deleted. So the store
 opens at the snapshot of the oldest state, and then adopts newer ones as usual. That snapshot is readable for `cut.retention`, which limits the age of a state. The first request would open the store at the
-newest snapshot, so requests wait for the restore, for up to 10 s.
+newest snapshot, so requests wait for the restore, for up to 25 s, or 10 s if the object store does not list the saved views.
 
 An idle view over history used to keep the snapshot of its last request while it was stepped in the background. It now takes the newest, or its saved snapshot would have expired.
 
