@@ -67,7 +67,8 @@ Each file here records one design decision: the problem, the options with their 
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
 - [early-steps](early-steps.md): What a view's step costs, and how it leaves the refresh's critical path.
-- [segment-rollups](segment-rollups.md): Cells that all wide panels share, and why they have not paid so far.
+- [segment-rollups](segment-rollups.md): Cells that all wide panels share, and why they were removed.
+- [bit-sliced-cells](bit-sliced-cells.md): Counts and sums from bit slices, and what a step still costs.
 - [packed-states](packed-states.md): What a worker does before it evicts a view.
 - [change-reads](change-reads.md): How long a refresh waits for the log's changes.
 - [cold-start](cold-start.md): What a cold start spends: the compiler, the backlog and first executions.

@@ -33,7 +33,7 @@ A wide one often needs only a part of a segment, and still tests all of its rows
 | --- | --- |
 | One state for all literals of a small column | Not built. It saves two of three passes, but steps 14 times as often, and each step tests a whole partition of 500,000 rows. |
 | All views step together, block by block | Not built. 3,000 wide views of the varied workload, ten times a second at 100 µs each, are 3 cores before any row. |
-| [Rollups of segments](segment-rollups.md) | Built. They have not lowered the CPU time measurably. |
+| [Rollups of segments](segment-rollups.md) | Built, and removed: they did not lower the CPU time. |
 | Step a view whenever 5 ms of work have accumulated | Not built. Each step pays for a partial partition and merges its frequent groups again, 4 to 10 times a refresh. |
 | Step it shortly before each of its last 16 intervals ends | Chosen. Dashboards are periodic, so a shared view's intervals repeat too. An abandoned view wastes one refresh. |
 

@@ -33,7 +33,19 @@ Reading cells is cheap, but the varied workload computes about 60 pairs of dimen
 panels that rollups can serve. Thresholds on the amount are 23%, keys with many values 11%, and the store as a dimension 10%. In the standard workload, half of the time is in parts of segments.
 
 The first executions ran in new JVMs on starved cores, where compilation took longer than the scans in the standard pair. So they do not show what half of the rows is worth over a window of 540M.
-That run is what should decide: remove `SegmentRollups`, `SegmentRollup`, `RollupPlan` and the aggregate package's `CellTable` unless it shortens a cold start at full load.
+
+## Removal
+
+At 1M changes/s on 32 AMD EPYC cores, in alternating runs of commit 8a3d83f7 with and without them, they shortened no cold start. A third run with them timed out on a contended host.
+
+| | With | Without |
+| --- | --- | --- |
+| Panels failed in the cold start, of 324,000 | 130,752; 111,072 | 111,238; 106,697; 97,232 |
+| Seconds until the p99 stayed within 500 ms | 70; 90 | 80; 85; 75 |
+| p99 in ms | 141; 121 | 105; 150; 62 |
+| Workers' cores, with the analysts | 17.0; 16.6 | 16.8; 16.8; 16.8 |
+
+Building them was a fifth of the varied workload's steps. Commit 1f80b0eb replaced them with [cells on bit slices](bit-sliced-cells.md), which also serve thresholds and parts of segments.
 
 ## Further options
 

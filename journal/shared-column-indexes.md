@@ -53,3 +53,4 @@ The profile is now flat, and much of it is cache misses: aggregation 0.33 cores,
 
 What remains is to select each row less often. A view with a small state could keep what it added for each tenth of a second, and subtract that, which would halve the
 selections. A join to a dimension by the cluster column could probe once for each run.
+The indexes have since been rewritten, and [also aggregate](bit-sliced-cells.md).

@@ -16,7 +16,7 @@ final class SegmentCells {
     private static final double MAX_TOTAL = 0x1p60;
 
     /** A pass over one slice of a block costs about as much as aggregating this many rows. */
-    private static final int ROWS_PER_PASS = 16 / SimdSlices.getLaneCount();
+    private static final int ROWS_PER_PASS = SimdSlices.getLaneCount() >= 8 ? 2 : 4;
 
     /** The columns that have several intervals. A cell's number has one digit for each. */
     private final List<Column> dimensions = new ArrayList<>();
