@@ -36,3 +36,41 @@ The first attempts restricted both workers to 2 cores at 400,000 and 500,000 cha
 because reads of the log grow and become cheaper. On 1 core they answered 15 to 45%, and cheap deltas took over a second although their scans took 9 ms. Two thirds of the requests for views were then hedges between the two starved workers.
 
 The later runs have 100,000 changes/s, 2 cores for each worker, and a build in which each scan also spins in proportion to its rows. That stands for a higher rate of changes in the steps alone.
+The load is the workers' demand over their cores, estimated from the probe's row counts. The client's pool is scaled with the rate in the second table, to 256 connections. No checked answer was wrong.
+
+## Figures
+
+At 1,000 queries/s and about 175% for 50 s, with rules 1 and 2 only:
+
+| | Answered, after the first 20 s | Median | Pending | The last failure after the overload |
+| --- | --- | --- | --- | --- |
+| Off | 42 to 61% | | Up to 15,000 | 25 s |
+| On | 90 to 93% | 15 to 36 ms | 500 to 880 | 20 s |
+
+The late queries from before the detection kept their connections, and each shape was admitted again whenever its catch-up ended. At 600 queries/s and about 220%, that filled the smaller pool: cheap panels waited for
+connections, which left the cores to the costly ones. Rule 3 followed, first with a limit for each shape alone.
+
+| At 600 queries/s for 30 to 45 s | Answered, in the last 10 s | Pending | Failures end after |
+| --- | --- | --- | --- |
+| 220%, off | 22 to 25% | 13,700 and rising | 15 s |
+| 220%, one late query for each shape | 52 to 53% | 7,700 and rising | Not measured |
+| 220%, all rules | 84% | 180 to 220 | 15 s; 0.5% fail after 5 s |
+| 140%, all rules | 93 to 94% | 150 to 170 | 20 s; 0.2% fail after 5 s |
+
+Rules 1 and 4 were not measured alone. Rule 4 has a test that counts the rows.
+
+One run at about 50% of the workers' cores had these p99 values, and no error: 84 ms with a worker paused and 54 ms after it, and 51 ms with one killed and 70 ms after its restart. That worker became warm after 41 s.
+The other one was slowed to a twentieth before then, which gave 9.7 s, because a gateway prefers a warm group to a responsive one. The window held only its last one to five minutes of rows.
+
+## What did not pay
+
+Three quarters of the pool's threads paused while virtual threads waited for a carrier, so that reads of the log came first (749270d7). With both workers on 2 cores the p99 was 0.8 to 14 s, against 0.4 to 1.7 s with all rules off, and the median was no better.
+That phase came earlier in its run, so compilation may explain a part. Reads of the log probably take whatever time they get, in smaller batches. With a threshold eight times as high, 91% were answered with it and 90% without. Removed.
+
+## What remains
+
+- The first 10 s of an overload fill the clients' pools. An earlier refusal would fail panels in a failover.
+- The refused views have to read the rows that they missed, so the workers stayed saturated for 15 to 20 s after an overload of 45 s. The target is 10 s. A view whose changes have been freed starts over.
+- If the fixed costs or the reads of the log saturate a worker, all shapes are late alike. Refusals then bound the latency at about 1 s, and save no rows. Only the simulation in `LoadShedderTest` covers that.
+- The loss of one worker moves all views of its group to the other one, from their checkpoints. The group could keep its other views and ask the lost worker's replica, but it now divides its shards anew, and is cold until it has loaded them.
+- The varied workload was not run with these rules.
