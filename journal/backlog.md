@@ -36,7 +36,7 @@ The first attempts restricted both workers to 2 cores at 400,000 and 500,000 cha
 because reads of the log grow and become cheaper. On 1 core they answered 15 to 45%, and cheap deltas took over a second although their scans took 9 ms. Two thirds of the requests for views were then hedges between the two starved workers.
 
 The later runs have 100,000 changes/s, 2 cores for each worker, and a build in which each scan also spins in proportion to its rows. That stands for a higher rate of changes in the steps alone.
-The load is the workers' demand over their cores, estimated from the probe's row counts. The client's pool is scaled with the rate in the second table, to 256 connections. No checked answer was wrong.
+The load is the workers' demand over their cores, estimated from the scans' row counts. The client's pool is scaled with the rate in the second table, to 256 connections. No checked answer was wrong.
 
 ## Figures
 
@@ -62,6 +62,13 @@ Rules 1 and 4 were not measured alone. Rule 4 has a test that counts the rows.
 One run at about 50% of the workers' cores had these p99 values, and no error: 84 ms with a worker paused and 54 ms after it, and 51 ms with one killed and 70 ms after its restart. That worker became warm after 41 s.
 The other one was slowed to a twentieth before then, which gave 9.7 s, because a gateway prefers a warm group to a responsive one. The window held only its last one to five minutes of rows.
 
+Two runs had no added cost, 30,000 changes/s and all rules, and none without the rules:
+
+| Load | Result |
+| --- | --- |
+| `bench overload --scenario queries`: 8,000 queries/s for 25 s, against a capacity of 6,423 | 87% of the capacity was served, no query timed out, and the p99 was 142 ms from 5 s after the end and 33 ms from 10 s. Rule 2 began to refuse after 10 s, and the rule for surges never did. A refusal took 24 ms at the median and 25 s at the p99. |
+| 400 analysts over 11M rows, beside 400 panels a second | No panel failed after the cold start, and their p99 was 73 ms. Of 1,309 analysts' queries, 145 timed out after 90 s. |
+
 ## What did not pay
 
 Three quarters of the pool's threads paused while virtual threads waited for a carrier, so that reads of the log came first (749270d7). With both workers on 2 cores the p99 was 0.8 to 14 s, against 0.4 to 1.7 s with all rules off, and the median was no better.
@@ -71,6 +78,7 @@ That phase came earlier in its run, so compilation may explain a part. Reads of 
 
 - The first 10 s of an overload fill the clients' pools. An earlier refusal would fail panels in a failover.
 - The refused views have to read the rows that they missed, so the workers stayed saturated for 15 to 20 s after an overload of 45 s. The target is 10 s. A view whose changes have been freed starts over.
-- If the fixed costs or the reads of the log saturate a worker, all shapes are late alike. Refusals then bound the latency at about 1 s, and save no rows. Only the simulation in `LoadShedderTest` covers that.
+- If the fixed costs or the reads of the log saturate a worker, all shapes are late alike. Refusals then save no rows, and only the run with 8,000 queries/s has exercised that.
+- The analysts' timeouts probably come from the gateway's queue. It serves the newest first once one has waited 10 s, so in a closed loop the oldest wait for their full minute, and then start together. Doing so only while clients leave the queue is untried.
 - The loss of one worker moves all views of its group to the other one, from their checkpoints. The group could keep its other views and ask the lost worker's replica, but it now divides its shards anew, and is cold until it has loaded them.
 - The varied workload was not run with these rules.
