@@ -76,6 +76,7 @@ Each file here records one design decision: the problem, the options with their 
 - [segment-files](segment-files.md): Why a worker's rows do not outlive its process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
 - [hedged-calls](hedged-calls.md): How a query avoids a paused or starved worker, and what refreshes wait for in a cold start.
+- [prepared-deltas](prepared-deltas.md): The fixed cost of a delta on each worker of a group, what was removed, and what all requests wait for.
 - [prepared-panels](prepared-panels.md): The roofline of a refresh, what a prepared panel removes, and what the scheduler costs.
 - [saved-views](saved-views.md): How views outlive a restart of all workers.
 - [refresh-latency](refresh-latency.md): The stages of a refresh, what its p99 consists of, and what each change gained.

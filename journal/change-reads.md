@@ -30,6 +30,18 @@ A refresh waits only up to its table's last entry before its cut, which the poll
 
 [Both together](refresh-latency.md#each-change) took the mean wait from 2.2 to 0.7 ms on the append-only table, and from 6.2 to 1.6 ms on the keyed one, with 13% more reads and no more CPU time. They were not measured apart.
 
+## Waiting for arrival first
+
+At 3M changes/s on separate hosts, a delta waited 6 to 9 ms for its changes, and scanned for 0.8 ms. A read ends at the latest cut that anyone has requested, and it waited there for the log's poll.
+The follower's cut is one round trip old, and a request's about three. So we infer that most requests had their entries, and waited behind a read that lacked its own.
+
+| Option | Verdict |
+| --- | --- |
+| End each read at the positions that have arrived, without a cut round | Not built. It would also save up to 250 rounds a second for each worker and table. But the other workers' shards would lag in the chain's end, which loads use as their cut. |
+| Each caller waits for its own entries, for up to 30 ms, before it starts or extends a read | Chosen. Sets still end at cuts, and no read waits for a healthy poll. A request whose newest entries are another table's now needs no read. |
+
+Loopback has no such lag. In single runs there, on 8 saturated cores, the mean wait was 1.5 ms without this and 2.0 ms with it, beside [another change](prepared-deltas.md#each-change). **Its gain was not measured alone.**
+
 ## Not measured
 
 Tests show the overlap and the recovery. The gain of the overlap in latency was not measured, because the machine was never quiet. More and smaller reads repeat a keyed table's fixed cost

@@ -12,10 +12,10 @@ import java.time.Duration;
 /** The {@link PreparedScan}s of the panels that a worker's group refreshes, by the identity of their fragments. Thread-safe. */
 final class PreparedScans {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(6);
-    private static final int ENTRY_BYTES = 4 << 10;
+    private static final int ENTRY_BYTES = 6 << 10;
 
-    /** The fragment, its encoding, and its compiled forms for rows and for cells. */
-    private static final int SIZE_FACTOR = 6;
+    /** The fragment, its encoding, and its compiled forms for rows and for cells. See journal/prepared-deltas.md. */
+    private static final int SIZE_FACTOR = 3;
 
     private final Cache<Equivalence.Wrapper<Fragment>, Entry> entries;
 
