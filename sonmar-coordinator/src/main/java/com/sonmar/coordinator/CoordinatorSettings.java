@@ -36,7 +36,7 @@ public final class CoordinatorSettings {
             20_000_000,
             0,
             Integer.MAX_VALUE,
-            "An aggregation that recurs over this many archived rows, older than 11 minutes, gets a summary; 0 creates none.");
+            "An aggregation that recurs over this many archived rows, older than 11 minutes, gets a summary; 0 creates none. The rows must also number 500M, or ten times those of the last ten minutes.");
 
     public static final List<Setting<?>> ALL = List.of(
             USER_MAX_SCAN_SIZE,

@@ -33,6 +33,9 @@ final class SummaryAdvisor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryAdvisor.class);
     private static final int MAX_QUEUED_QUERY_COUNT = 64;
     private static final int MAX_DEMAND_COUNT = 10_000;
+    private static final long MAX_THRESHOLD_ROW_COUNT = 500_000_000;
+    private static final long RECENT_MICROS = 10 * SummaryTimes.MINUTE;
+    private static final int RECENT_ROW_FACTOR = 10;
 
     /** The bucket length that a query needs is judged by this last period of its history. */
     private static final long SAMPLE_MICROS = 2 * SummaryTimes.DAY;
@@ -104,7 +107,8 @@ final class SummaryAdvisor implements AutoCloseable {
                                 .intersect(history)
                                 .getLength()
                         < history.getLength() / 2
-                || ArchivedTimes.planFiles(archive.loadSnapshot(table), history).estimateRowCount() >= minRowCount;
+                || ArchivedTimes.planFiles(archive.loadSnapshot(table), history).estimateRowCount()
+                        >= computeThreshold(minRowCount, estimateRecentRowCount(table, nowMicros));
         if (!hasManyRows
                 || firstMicrosByShape.computeIfAbsent(
                                 new Shape(table.definition().id(), query.definition()), _ -> nowMicros)
@@ -124,6 +128,19 @@ final class SummaryAdvisor implements AutoCloseable {
                 SummaryTimes.toRanges(hours),
                 query.findMinBucketMicros(selectSample(history)),
                 bucketMicros));
+    }
+
+    /**
+     * Returns the rows of history from which a query gets a summary. At a high ingest rate, summaries of less history than
+     * {@link #MAX_THRESHOLD_ROW_COUNT} slowed dashboards down; see journal/dense-history.md.
+     */
+    static long computeThreshold(long minRowCount, long recentRowCount) {
+        return Math.max(minRowCount, Math.min(MAX_THRESHOLD_ROW_COUNT, RECENT_ROW_FACTOR * recentRowCount));
+    }
+
+    private long estimateRecentRowCount(TableEntry table, long nowMicros) {
+        return ArchivedTimes.planFiles(archive.loadSnapshot(table), TimeRanges.of(nowMicros - RECENT_MICROS, nowMicros))
+                .estimateRowCount();
     }
 
     private static TimeRanges selectSample(TimeRanges times) {
