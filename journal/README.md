@@ -59,6 +59,7 @@ Each file here records one design decision: the problem, the options with their 
 - [varied-panels](varied-panels.md): Incremental joins, distinct counts, percentiles and latest rows.
 - [summary-reads](summary-reads.md): How a query or a new view combines stored cells, raw edges and the log.
 - [summary-storage](summary-storage.md): How tiering commits, backfills and compacts summaries, and what a materialized view declares.
+- [keyed-summaries](keyed-summaries.md): How a summary subtracts superseded rows, and why only a materialized view gets one.
 - [dense-history](dense-history.md): What summaries cost and gain on history as dense as the stream, how they are chosen, and why cubes remain.
 - [history-on-disk](history-on-disk.md): Why a worker keeps the history that many shapes read on its disk.
 - [content-changes](content-changes.md): How views outlast imports and retention.

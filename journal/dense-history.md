@@ -58,17 +58,77 @@ We wanted `summary.min-rows` to be 20M, so that every restart gains. `bench dash
 | Summaries, with the ranges as one constant | 15,636 | 227 ms |
 
 A backfill takes cores from the cubes that the first panels wait for. At the change of the hour all holiday panels start at once: a cube has been computed ahead and is read on the refresh threads,
-whereas cells are scanned by threads of the lowest priority, in part from the object store. So the default is 500M, where refilling cubes after a restart would exceed a panel's usual timeout
+whereas cells are scanned by threads of the lowest priority, in part from the object store. So the default became 500M, where refilling cubes after a restart would exceed a panel's usual timeout
 (155M rows took 12 s). Filling cubes from cells, or fetching the next hour's cells ahead, might give both gains; neither was tried.
+
+### The threshold, measured
+
+We then set the default to 20M. These are single runs of the same command at 330 changes a second, with one analyst, on 8 EPYC cores of their own:
+
+| New holiday panels start from | Failed in the cold start | p99 within 500 ms from | p99 of the 5 s after the hour changes |
+| --- | --- | --- | --- |
+| Cubes, with no summary | 0 | 30 s | 53 ms |
+| Cubes, beside a backfill (two runs) | 393 and 0 | 35 and 25 s | 53 and 42 ms |
+| Cubes, and summaries once those are complete | 2,296 | 40 s | 86 ms |
+
+The second row was meant to be the third. Its summaries reached the size limit, 5% of 3 GB, at 160 of the 162 holiday hours, and a panel needs all of its hours. So the limit is now at least 1 GiB.
+A limit that stops a request just short of its end remains possible on a larger table.
+
+That cost seemed small, and **the default was wrong for the main workload.** One pair of runs of `bench dashboards --scale 0.55 --change-rate 1000000 --fill import --warm-up 120s --duration 60s`, on 32 EPYC cores:
+
+| `summary.min-rows` | Failed panels, with the cold start | p50, ms | p99, ms | Tiering cores | Slowest ad hoc query |
+| --- | --- | --- | --- | --- | --- |
+| 20M | 168,250 | 108 | 15,630 | 1.36 | 69 s |
+| 500M | 135,752 | 19 | 211 | 0.83 | 9 s |
+
+The first run had nearly recovered at 110 s, and stalled again at 115 s. It also followed the import, and its cores waited 39 s for their host, against 3 s. The cause was not profiled. One suspect is the start from a summary whose snapshot
+precedes the retained changes: the gateway then scans the whole recent window for each panel. If so, a summary of more than 500M rows has the same effect at that rate.
+
+The threshold is therefore ten times the rows of the last ten minutes, between 20M and 500M. That gives the measured better value at 3,300 changes a second or fewer, and at 1M.
+It only interpolates between them, and no load run used the rule itself.
+
+## After a restart
+
+With summaries in place, only the first 5 s after a restart were slow. The figures are the p99 of `bench new-literals` after the restart, in single runs on 8 cores.
+
+| Version | p99, ms | What it showed |
+| --- | --- | --- |
+| Before | 2,279 | The workers' compilers took 40% of their samples. |
+| The gateway replays its recent queries for 3 s, and workers scan the cells of 128 restored views | 951 | The replay spent its time waiting for the workers' restore. Time series were slowest, since their first partial hour is raw rows. |
+| The replay continues once the gateway is healthy, and workers also load those edges | 141 and 441 | |
+
+The gateway's and the workers' shares of the gain were not separated. On 32 cores the p99 went from 605 and 635 ms to [those of the documentation](../docs/summaries.md#cost).
+The benchmark begins once all nodes are healthy. In the local runs whose logs we read, one worker took 12 to 13 s for that, so the replay had ended; a client that connects earlier gains less.
+Synthetic queries were rejected, because they would not load the panels' joins, time zones and join sides.
 
 ## Why cubes and the history on disk remain
 
 They were to be deleted. But a summary is built from the same rows as a cube, later and on fewer threads, so it cannot serve dashboards that the cluster has never seen.
-It also needs few cells, which excludes sparse history, thresholds on amounts, products and customers; and it has no sketches. Without cubes each such panel would scan its history for every store.
+It also needs few cells, which excludes sparse history, thresholds on amounts, products and customers; and it has no sketches.
+We measured their removal by making `ViewStarter.startFromCube` return nothing, with summaries from 20M rows, dense history at 330 changes a second, and 8 cores:
+
+| Workload | Build | Failed in the cold start | p99, ms | Holiday p99, ms |
+| --- | --- | --- | --- | --- |
+| Standard, 600 queries/s | With them | 0 to 2,296, in three runs | 32 to 55 | 45 to 99 |
+| | Without | 22,187 | 7,615 | 8,106 |
+| Varied, 400 queries/s, seed 7741 | With them | 7,242 and 10,221 | 61 and 74 | 178 and 235 |
+| | Without | 9,827 | 622 | 12,648 |
+
+Both runs without them stalled for 8 to 12 s when the hour changed. They had the size limit of 64 MiB, which may have left their summaries incomplete, so the cold start is the firmer evidence for the standard workload.
 A view whose history is covered stops computing its cube ahead, and the idle cube is then evicted.
+
+## Coverage
+
+`sonmar_worker_new_views_total` counts the new views that need long history, over a minute once the summaries had been built. That is not the share of all panels, since most read only recent rows.
+
+| Workload | From summaries | From cubes or the disk | Summaries |
+| --- | --- | --- | --- |
+| Standard, seed 1, with the change of the hour | 443 | 0 | 3 |
+| Varied, seed 7741 | 22 | 68 | 8, the limit; three covered only 17 hours |
+
+The varied workload's 24% misses the aim of 55%. Which limit matters most was not examined.
 
 ## Not measured
 
-- Two sizes a factor of ten apart. The smaller one is in [the documentation](../docs/summaries.md#cost). The run with 2 billion rows reached its limit of 480 s on 32 idle cores, in a phase that its filtered output does not show.
-- The share of the varied workload's panels that summaries serve. The one run was void, because the host ran out of memory.
-- A restart at a high rate of new panels with the final code. Before the ranges became one constant, on the shared cores, 24 new panels a second had a p99 of 4.6 s in the first 5 s, and under 100 ms from 10 s on; 90 a second had not recovered after 25 s.
+- The larger size more than once. Its p99 of 149 ms is 2.3 times the smaller one's, at the same median; its cores waited 121 s for their host in a run of 239 s. It got one summary of four dimensions, with 42M cells, where the smaller size gets two of three.
+- 10,000 commits with summaries. A run beside an import reached 2,000 in 450 s, with 134 entries in the index, so its plan of the holiday hours was not timed either.

@@ -27,6 +27,8 @@ after the loading one. It ran once each, on 32 shared EPYC cores at load average
 | 17M random, row groups by time | 100 to 152 | 16 | 662 to 791 | 8.2 |
 | 168M random, row groups by time | 300 to 405 | 16 | 1,487 to 1,573 | 8.2 |
 
+With 1,007M sequential keys, one later run took 0.81 bytes a key and 1,001 to 1,416 ns a change, after 53 core-seconds of loading.
+
 A search is slower: it has three or four dependent cache misses, whereas the hash index overlapped its own. At 100,000 changes a second of sequential keys, that costs 0.02 cores.
 
 | Option | Why not |

@@ -25,6 +25,8 @@ Evaluating a step costs 525,600 values for each year of the query's times, on th
 
 - **Every aggregation that reaches a view has partial states.** One with an exact percentile has none, and planning it failed the query. The random panels found that; the functions are now checked first.
 - **A first execution is a scan.** Four queries of the same times within a second start views, so a test of the gateway's path needs an aggregate that no view can start with.
+- **The comparisons with scans check every digit.** A mutation that omitted the conversion of a counted sum's scale passed them, because each group had values of every scale. `eachGroupKeepsTheScaleOfItsOwnValues` fails with it.
+  Two attempts with a `CASE` on a dimension did not. A mutation of the stored encoding fails `StoredStateTest`.
 
 ## Open
 

@@ -31,4 +31,4 @@ A summary must cover exactly its snapshot's rows, through late rows, imports, re
 
 - The table's task reads a round's files back to compute their cells, also after a shared round, so one node does that for all. [Reading is a third](dense-history.md#the-cost-to-tiering) of the cost.
 - A backfill runs on that node too, and not on the scan pool.
-- There is no 10-second grain and no summary of a keyed table.
+- There is no 10-second grain.
