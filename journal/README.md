@@ -23,6 +23,7 @@ Each file here records one design decision: the problem, the options with their 
 - [one-commit-write-path](one-commit-write-path.md): How conflicts, idempotency keys and small writes use one commit request.
 - [transaction-semantics](transaction-semantics.md): What commits together, what a retry does, and how a reload treats concurrent writes.
 - [erasure](erasure.md): How rows leave a table without a key, and why panels do not start again.
+- [returning-and-merge](returning-and-merge.md): How returned rows follow a replay, and when a `MERGE` can be replayed.
 - [version-column](version-column.md): Where late and partial changes are resolved, and where a deleted key keeps its version.
 - [hot-keys](hot-keys.md): How an `UPDATE` makes progress on a key that others keep changing.
 - [write-admission](write-admission.md): How a gateway queues or refuses writes beyond its capacity.
@@ -102,6 +103,7 @@ Each file here records one design decision: the problem, the options with their 
 - [cut-hints](cut-hints.md): Why a cut hint must cover the whole statement.
 - [view-definitions](view-definitions.md): How a view's text follows `ALTER TABLE`.
 - [system-catalogs](system-catalogs.md): How `pg_catalog` is served to drivers and tools.
+- [stock-tools](stock-tools.md): Arrays and intervals in the archive, what `pg_dump` and ADBC needed, and how a time selects a cut.
 - [gateway-sessions](gateway-sessions.md): One cut round for each statement, and the grouping of a batch's writes.
 
 ## Overload and isolation
