@@ -81,7 +81,7 @@ reached the workers after `worker.tail-retention`, so each worker rebuilt the ta
 | A longer fixed retention | Not built: each minute is 1.5 GB on a worker at 1M changes a second, also without analysts. |
 | Keep what the gateways' pins need | Not built: every worker would watch ZooKeeper, and one idle transaction would hold all tails. |
 | Smaller replies for an old tail | Not built: it would still cost the bytes, and slow down saved cuts in the offloaded log. |
-| **Twice the longest delay of the scans of the last ten minutes, up to 8 times the setting** (`TailRetention`) | Chosen. The first such scan still rebuilds the tail. |
+| **Twice the longest delay of the scans of the last ten minutes, up to 8 times the setting** (`TailRetention`) | Chosen. The first such scan still rebuilds the tail. Its gain was not measured alone. |
 
 ## Garbage of ingest
 
@@ -99,6 +99,7 @@ One thread ran the four stages on entries of 350 rows. The segments' bytes were 
 | Writing a partition | 56 | 3 | 34 to 46 | 33 to 36 |
 
 The long poll also kept 4 MiB of each shard's entries, which every collection copied. An entry is now released by its first read; that was not measured alone.
+Messages and batches were later encoded in such buffers too, which was not measured.
 
 | A worker, over 50 s | Before, four workers in two runs | After, two in one run |
 | --- | --- | --- |
@@ -111,7 +112,7 @@ The later run also has changes to refreshes. Its p99 was no better, 86 ms agains
 ## Heaps of configured nodes
 
 `configure` set only a maximum heap. At 3M changes a second, G1 kept a log node's heap at 300 to 650 MiB, and paused it for 1.1 to 3.2% of the time; whenever one happened to grow beyond 850 MiB, that fell to 0.2 to 0.8%.
-A refresh needs the newest entries of all six. Workers and gateways also began at about 512 MiB, and paused for up to 4% and 9% of a cold start. Configured nodes now start with their whole heap and a bounded young generation, as local ones do.
+A refresh needs the newest entries of all six. Workers and gateways also began at about 512 MiB, and paused for up to 4% and 9% of a cold start. Configured nodes now start with their whole heap and a bounded young generation, as local ones do. The gain is inferred from those periods.
 
 ## What stands in the way of 32 GB
 
