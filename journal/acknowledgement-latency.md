@@ -132,6 +132,8 @@ Half of a log node's samples are in system calls, mostly wakeups: about 14 conte
 Only the first write at a shared cut does so. The later writes of a batch still take fresh cuts, which spares them conflicts.
 Its gain is not established. At a load average of 250, runs in this order gave 1,247 statements a second with it, 1,764 for 032aa99f, 1,263 without it, and 1,548 with it.
 
+On a nearly idle machine, three alternating runs of 8 s on 8 EPYC cores gave 1,506, 2,523 and 1,513 at 8bafd499, against 2,510, 2,982 and 2,491 at 032aa99f. So it is still 15 to 40% slower.
+
 ## Compressed uploads
 
 gzip is decoded by Commons Compress, since the JDK's decoder takes a damaged header of a later member for the end. zstd is not accepted: in a test, zstd-jni's stream

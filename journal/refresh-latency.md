@@ -102,3 +102,10 @@ Without analysts, the nodes used 18 cores and the p99 was no lower. So stalls se
 
 The varied workload at 200,000 changes/s had a median of 722 ms at 27387bfd, where 12% of the panels failed, and of 72 ms at 04ea9f46, on another seed. Release 0.2.0 or an earlier one had p99s of 137 to 17,629 ms on six seeds
 after a warm-up of 150 s, and medians of 16 to 96 ms. With 0.55 of the standard workload's history, it had p99s of 171 to 489 ms.
+
+## Full load at d691fd65
+
+Three runs of the standard workload on 32 EPYC cores, with 110 s of warm-up and 45 s measured, had a p99 of 106, 75 and 70 ms, and 94,000 to 148,000 failed panels in the cold start. With 100 s and 35 s, two runs of 8a3d83f7 had 141 and 121,
+as [the later commit](../docs/performance.md#dashboards-on-one-machine) has, so the figure depends on how long ago the cold start ended. The varied workload at 200,000 changes a second had a p50 of 72 and a p99 of 1,196 at 04ea9f46.
+
+The steps' lower CPU time in [the harness](bit-sliced-cells.md) does not show on one machine: the workers use 17 cores before and after. The analysts share those cores, and completed no more queries. We did not find where the saving went.

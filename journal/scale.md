@@ -318,7 +318,7 @@ All times are in ms. Over the next 80 s, while a returned worker took its views 
 
 ## Fourth attempt: faults at 3M changes a second
 
-The docs have the runs, of commit 70f2044. No change was made during them, and no cause below was confirmed by one.
+[The figures](#dashboards-at-3m-changes-a-second) are of commit 70f2044. No change was made during them, and no cause below was confirmed by one.
 
 **The rehearsal (99df4d6)** had a tenth of the load on five 8-core hosts, with two workers: p99 138 ms, and 270 right answers. A worker's SIGKILL and return failed no panel, and the
 p99 of each 5 s stayed under 460 ms. After both workers and the gateway were killed, 1,882 panels failed, the p99 was under 500 ms from 40 s on, and 252 answers were right.
@@ -341,6 +341,129 @@ before. So a worker downloads about five times what it keeps.
 **`bench load` loses its merged report if one query for a part's report times out.** Part 1 fetched them during the second run's first fault. The other parts' histograms were merged from `bench_values`.
 
 **Some panels never recovered.** From 120 s after the SIGKILL, outside the periods of refusals, the failures of each 5 s grew by about 3, and after the log node's pause by about 20. The suspect is that panels with new literals got no answer.
+
+## Figures of releases 0.1.0 to 0.3.0
+
+These are the runs of the second to fourth attempts, on the same kind of hosts.
+
+### Dashboards at 3M changes a second
+
+```sh
+bin/sonmar bench prepare $cluster --seed 941 --history-scale 0.2 --change-rate 3000000
+bin/sonmar bench load $cluster --run c3 --parts 8 --part 1      # and --part 2 to 8
+```
+
+This is commit 70f2044, with 188M rows of history and 120 s measured after ten minutes of warm-up. The figures merge the reports of parts 2 to 8, because part 1 timed out while
+it fetched them. None of their 251,904 panels failed in that interval, and all 266 checked answers were right. Tiering lag, sampled every 17 s, was at most 48 s.
+
+| Latency in ms | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| All panels | 60 | 395 | 544 |
+| Holiday comparison, the slowest class | 64 | 409 | 556 |
+| Key lookup, the fastest | 30 | 335 | 780 |
+| Whole dashboard | 87 | 483 | 684 |
+| First run of new literals | 75 | 450 | 666 |
+| First run of a new shape (11) | 77 | 327 | 327 |
+| Acknowledgement | 102 | 797 | 1,210 |
+| Ad hoc query (2,971) | 229 | 25,559 | 63,209 |
+
+| Role | Hosts | Cores a host | CPU cores used | Resident GB | MB/s in | MB/s out |
+| --- | --- | --- | --- | --- | --- | --- |
+| `metadata` | 3 | 2 | 0.03 to 0.04 | 0.2 | | |
+| `log` | 6 | 4 | 0.8 to 1.0 | 1.3 to 3.2 | 29 to 38 | 55 to 83 |
+| `gateway` | 6 | 6 | 1.0 to 1.3 | 7 to 9 | 66 | 16 |
+| `worker` | 16 | 8 | 2.9 to 4.5 | 11 to 21 | 28 to 36 | 15 to 17 |
+| `tiering` | 3 | 6 | 0.7 to 1.2 | 5 to 7 | 29 to 49 | 23 to 37 |
+| `scanner` | 5 | 8 | 5.0 to 5.8 | 7 to 9 | 12 | 8 |
+
+A sampled worker held 4.9 GB of segments. Ten object-store hosts of 2 cores and eight load generators of 5 are not counted.
+
+### Workers against the size of a group
+
+```sh
+bin/sonmar bench prepare $cluster --seed 822 --history-scale 0.1 --change-rate 500000
+bin/sonmar bench load $cluster --run e1 --parts 2 --part 1 --analysts 4 --duration 60s      # and --part 2
+```
+
+Each row is a separate cluster with two serving groups of 8-core workers, at 500,000 changes and 2,400 queries a second. The other nodes share 26 cores: three log
+hosts, two gateways, a scanner, and a host for tiering and the object store. In each run, all 274 checked answers were right. The usage is that of one worker.
+
+| Workers in a group | Commit | CPU cores | Segments, GB | Views and cubes, GB | Resident GB | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 (seed 821) | 775efbe | 3.8 to 4.5 | 3.5 | 1.2 | 19 to 21 | 34 | 316 |
+| 4 | e6d6f6e | 2.9 to 3.5 | 1.9 to 5.0 | 0.6 | 12 to 22 | 30 | 140 |
+| 8 | e6d6f6e | 2.2 to 3.7 | 1.25 | 0.3 | 5 to 11 | 37 | 141 |
+
+Memory falls with the size of the group. CPU time falls little, because every refresh calls every worker of its group. The groups of four were measured
+after [two faults](#the-final-runs-of-that-attempt): the two workers that had returned held 2 GB of segments, and the others still kept the rows that they had loaded in their absence.
+
+### A worker fails and returns
+
+```sh
+bin/sonmar bench load $cluster --run c4 --parts 8 --part 1 --warm-up 680s --duration 20s      # and --part 2 to 8
+```
+
+This run continued the one at 3M changes a second, on the same cluster and commit, with a full window. **The targets are missed by far:** they are a p99 of 500 ms for a worker and 2 s for a log node, without errors.
+The table covers the 30 s after each event.
+
+| Event | Time | Failed panels, of 72,000 | Changes a second |
+| --- | --- | --- | --- |
+| SIGKILL of a worker | 0 s | 22,602 | 3.2M |
+| Its restart | 45 s | 17,433 | 3.2M |
+| SIGSTOP of a worker of the other group | 155 s | 44,122 | 3.1M |
+| Its SIGCONT | 200 s | 10,570 | 3.1M |
+| SIGSTOP of a log node | 310 s | 7,309 | 3.1M |
+| Its SIGCONT | 340 s | 1,205 | 3.0M |
+
+The failures were timeouts and overload refusals, and mostly ended 120 s after each worker's loss. The remaining ones grew steadily, from 3 to 283 in each 5 s, until the restart below.
+All 281 checked answers were right. After that restart, 15 of the 16 closing queries for the tables' totals failed.
+
+The conditions were worse than a steady state. The run began 90 s before the SIGKILL, with new dashboards, and its producers were still catching up then. Three of the eight generators
+were 35 to 59 s behind, and one did not catch up until the last minute. Before each SIGSTOP, the p99 was already over 1 s.
+
+### A cold start
+
+The target, no failed panel, is missed in both runs at 3M changes a second.
+
+| Start | Result |
+| --- | --- |
+| New nodes, with an empty ten-minute window | 27% of the first minute's panels failed, and writes fell up to 29 s behind. From 160 to 200 s, another 36% failed. After that, two did, and the p99 of every 5 s was within 1.5 s. |
+| All workers and gateways killed, and started 5 s later, with a full window | Writes resumed within 11 s of the start. **Dashboards had not recovered when the run ended 220 s later:** over 99% of those panels failed. Workers were reading 2 GB/s from the object store, which is about its hosts' network limit. |
+
+### 983 processes
+
+The run had 3M changes a second from 8 load generators, 40 analysts, 47M rows of history and **no dashboards**, for 7 minutes.
+`bench chaos --rate 40` ran on the same gateways. Settings: `query.worker-timeout=5s`, `query.user-max-large-queries=0`,
+`log.cache-size=512MiB`, `cache.worker-count=4`.
+
+The usage is of one process, over 30 s of the second minute, from two to four hosts of each role.
+
+| Role | Processes | Cores a host | CPU cores | Resident GB | Threads |
+| --- | --- | --- | --- | --- | --- |
+| `metadata` (ZooKeeper) | 3 | 2 | 0.11 to 0.18 | 0.2 | 45 to 52 |
+| `log` | 6 | 4 | 1.0 to 1.2 | 1.7 to 1.9 | 38 |
+| `gateway` | 6 | 8 | 0.9 to 1.3 | 0.8 to 1.1 | 64 |
+| `worker` | 12 | 8 | 2.4 to 2.9 | 13 to 16 | 61 to 65 |
+| `tiering` | 4 | 8 | 1.4 to 1.8 | 3.8 to 5.1 | 60 |
+| `scanner`, 31 on each of 30 hosts and 6 alone | 936 | 8 | 0.11 to 0.16 | 0.24 to 0.28 | 36 |
+| `object-store` | 16 | 2 | 0.06 | 0.2 to 0.3 | 33 |
+
+In an earlier run, 930 scanners that started at once were all ready after 60 s.
+
+Twelve faults followed within four minutes: pauses of a worker, a gateway, a tiering node and 31 scanners; a kill of 31 scanners
+and of one node of each other role; and a zone cut off for 15 s.
+
+| Measure | Result |
+| --- | --- |
+| Promises | No violation in 16,644 operations, which include tiering, compaction and expiry during queries |
+| Analysts | 1,249 queries completed and 9 failed in 320 s; p50 4.1 s, p99 81 s; 18 answers checked, none wrong |
+| Acknowledgement p99 of one generator, in 10 s periods | 0.3 to 1.1 s; up to 1.9 s after the log node's kill; up to 8 s after the zone's loss, with no recovery in the remaining minute |
+| Longest time without a small write | 1.5 s |
+| Tiering lag, sampled every 20 s | At most 54 s |
+| The fault test's reads, each with `sonmar.cut_offsets` of all tables | 66% to 75% succeeded; the longest time without one was 101 s |
+| Closing totals | Each generator's query of one of the two tables timed out after 60 s |
+
+Reads therefore miss the failover target of p99 2 s by far, and were slow before the first fault too.
 
 ## Fifth attempt: 96 cores
 
@@ -411,3 +534,61 @@ One machine cannot hold the ten-minute window at 3M changes a second, so these n
 3. How few workers hold the load, once the answers to 1 and 2 have been acted on?
 4. With a full window, how many panels fail when a node of each role is killed or paused, a zone is cut off, or all power is cut?
 5. Is the p99 any worse with about 1,000 processes?
+
+### 16 workers (8a3d83f7)
+
+This run held the load, and [its table](where-the-time-goes.md) chose the next changes. The 8 workers of the fifth attempt were too few only for the catch-up: these 16 used 58 cores.
+
+### 12 workers on busy hosts (63d05be5)
+
+The workers' hosts lost 27% of their CPU time to other guests on average, and two lost 56%. All 289 checked answers were right; 15 of the 16 closing totals timed out.
+
+| Period | Result |
+| --- | --- |
+| Cold start | 127,791 panels failed in 225 s, and writes fell 95 s behind. |
+| Steady, at a third of the window | The p99 of each 5 s was 150 to 545 ms. |
+| A worker is killed, and returns after 45 s | 11,478 panels failed in 100 s. |
+| A worker is paused; a log node is killed | No panel failed, and the p99 stayed within 938 and 492 ms. |
+| 944 scanners join, 59 on each host | From two minutes later to the end, 94% of the panels failed. |
+
+**One gateway held back all writes.** Four of six recovered from their logins in 25 s. One stayed at 98% CPU for 100 s, answered 60 queries a second, and took 10 to 15 s for a write. Its clients timed out, disconnected and logged in again.
+Generators chose a gateway at random and a producer has one request in flight, so every producer waited for it. They now choose the one with the fewest pending requests, as a real balancer can, and gateways pace their logins.
+The first change is in the benchmark, so it is no gain of the product; the two were not measured apart.
+
+**A slow object store started a collapse that did not end.** The new scanners' connections loaded the six 2-core hosts of the stand-in store, and its probes began to time out.
+We had expected only the analysts to suffer. Instead, from the logs and counters:
+
+1. Each sampled worker found a peer whose probe had succeeded, and refused all calls for 1 to 10 s as isolated.
+2. No group was complete, so workers presumably began to load each other's shards. They received 50 to 200 MB/s each, and grew from 20 to 25-30 GiB.
+3. That continued for the three minutes after the scanners had been removed. Tiering had stalled, and the log's disks filled.
+
+A worker now isolates itself at once only if a whole other group is better off, and otherwise after 20 s. That should remove the trigger; the case was not run again. **The second step is open:** a worker's budget has little room for
+another's shards at this rate, and we found nothing that ends the substitution.
+
+### 971 processes (e7f49045)
+
+The same roles ran on quieter hosts, with ten object-store hosts of 4 cores, and 930 more scanners on 30 hosts from the start. The window was 20 to 70% full. All 300 checked answers were right, and no ad hoc query failed.
+
+| Period | Failed panels | Median of the 5 s periods' p50 | Their p99: least, median, most |
+| --- | --- | --- | --- |
+| Cold start, 95 s | 52,926 | | |
+| With the 930 scanners, 180 s | 0 | 37 ms | 77, 102, 164 ms |
+| The 30 s after all of them are killed | 0 | 30 ms | 60, 102, 282 ms |
+| Without them, 130 s | 0 | 31 ms | 66, 92, 170 ms |
+
+The scanners used 120 cores for the work of 40 analysts, mostly as 930 separate JVMs; two scanners used 11. The analysts' throughput with the pool was not recorded.
+
+### Faults with a full window (9eac238b)
+
+[The docs](../docs/performance-scale.md#faults) have the figures. The catch-up after the cold start reached 7.8M changes a second and failed no panel, where 6M had caused a collapse on 16 workers. These findings are open:
+
+- **A returning gateway gets a flood.** With no pending request, it attracts the balancer's next ones, and is still compiling. That is the probable cause of its 1,135 failed panels, and a cost of the balancer's new rule.
+- **The log filled its disks.** Free space fell steadily from the loss of a tiering node on, though tiering itself lagged by at most 158 s and then by 39. We suspect that a new owner of the trimming waits for two offload intervals; it was not traced.
+- **A tiering node's share of a round outgrew its message.** From the 19th minute on, replies of 70 to 80 MB exceeded the limit of 64 MiB. One table's lag rose from 26 to 56 s.
+- **A restart with a full window does not end.** Workers received 200 to 350 MB/s for 30 s and had their rows after 40 to 80 s. Then 120 s of delayed writes arrived at 7M a second. The workers with three shards were at their budget of segments, and kept receiving 100 to 230 MB/s; those with two received 40.
+  So they presumably evicted rows and loaded them again.
+
+### 8 workers (9eac238b)
+
+We predicted that these could not hold the window, because a worker with three shards had filled its budget of 9.7 GB in the previous run. That was wrong: a worker keeps unused rows for 12 minutes, and four shards' window took 7.9 GB.
+The p99 was the same as with 12 workers, on 33 worker cores against 44, since each refresh calls four workers and not six. The size that collapsed in the fifth attempt thus holds the load.

@@ -11,7 +11,7 @@ The shares are of the named hosts' CPU time. "Kernel" is mostly sockets, the tun
 
 | Phase | Limit | Half | 90% | Last | Computing | Kernel | Disk | Stolen | Waiting, and for what | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Cold start: a gateway leaves saturation | 1 s | 40 s | 150 s | 150 s | 39% | 24% | 0% | 5% | 32%: for the saturated gateways, since a producer has one request in flight | One of the six lost 13% of its time to other guests, against 3 to 5%. |
+| Cold start: a gateway falls below 90% busy | 1 s | 30 s | 100 s | 100 s | 39% | 24% | 0% | 5% | 32%: for the saturated gateways, since a producer has one request in flight | One of the six lost 13% of its time to other guests, against 3 to 5%. |
 | Cold start: a generator's writes catch up | 0 s | 155 s | 330 s | 330 s | Workers: 27% | 13% | 0% | 3% | 57%: for the gateways | One generator's host lost 34%. |
 | A refresh, with a full window | 11 ms | 52 ms | | p99: 265 ms | Workers: 41% | 16% | 0% | 2% | 41%: for requests | Each waits for the slowest of 8 workers to read the newest changes. |
 | An acknowledgement | 11 ms | 89 ms | | p99: 561 ms | Log: 19% | 35% | 3% | 2% | 40%: for requests | Not traced. Log hosts sent 108 MB/s each on average, where two hosts exchange at most 130 to 220. |
@@ -48,3 +48,38 @@ the collector 4%, and 13% in all else. The fan-out thus costs as much as the row
 In the cold start, a gateway spent 26% in the JIT compiler, over 12% in TLS handshakes and logins, and 10% in merging scans. Each gateway ended with 5,700 sessions, because a client opens one for each waiting panel.
 
 The second run also repeated [the collapse](scale.md#the-second-run-d691fd65) on 16 workers. Its writes caught up at about 6M a second, the p99 of the wait for changes reached 2 s, and panels failed for 65 s from half a minute after the catch-up.
+
+## Commit 9eac238b, on 174 cores
+
+There are 12 workers, and metadata nodes of 2 cores; the other roles are as above. The hosts are others of the same kind, and lost about as much time. All 304 checked answers were right.
+
+| Phase | Limit | Half | 90% | Last | Computing | Kernel | Disk | Stolen | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start: a gateway falls below 90% busy | 1 s | 35 s | 50 s | 50 s | 56% | 21% | 0% | 7% | 16%, mostly in the first 5 s | Not found; all lost 7 to 8%. |
+| Cold start: a generator's writes catch up | 0 s | 55 s | 55 s | 55 s | Workers: 27% | 11% | 0% | 3% | 58%: for the gateways | There is no tail. |
+| A refresh, with a full window | 11 ms | 35 ms | | p99: 118 ms | Workers: 42% | 16% | 0% | 3% | 39%: for requests | The slowest of 6 workers; two lost 12 and 16% of their time. |
+| An acknowledgement | 11 ms | 57 ms | | p99: 115 ms | Log: 17% | 37% | 4% | 2% | 40%: for requests | Not traced |
+| Restart of all: a worker has reloaded its rows | 18 s | 70 s | 80 s | 80 s | Workers: 56% | 18% | 0% | 3% | 23%: for the network | Those with three shards of 16 have more rows than those with two. |
+
+Latencies are medians over the 5 s periods. The cold start's shares cover its first 30 s. The restart's limit is a worker's 5.8 GB at the 320 MB/s that the fastest ones received; its end is when a worker's input first fell below 60 MB/s.
+More panels failed in this cold start than above, 27,808, but within 25 s instead of 55. Paced logins probably account for both.
+
+| Stage of a refresh, mean ms | 8a3d83f7 | 9eac238b |
+| --- | --- | --- |
+| The cut | Not timed | 7.3 |
+| The call to the view's owner | 59 | 27 |
+| The slowest delta of the group | 52 | 22 |
+| One peer's delta, as its caller sees it | 16 | 10.6 |
+| The same on that worker | 9.6 | 5.1 |
+| Each wait for the log's changes | 4.9 | 2.2 |
+| The scan of segments | 0.85 | 1.3 |
+
+The first column is from a period in which three hosts lost up to a third of their time, so a part of the difference is the hosts'. Only [the choice of replicas](replica-choice.md) was measured by itself at this size.
+
+### What stands in the way
+
+The median is 3 times its limit, the p99 11 times, and the 60 cores of the nodes without scanners are 9 times their budget.
+
+- **Coordination.** A refresh waits for the slowest of six calls of 10.6 ms, of which 5.5 are the network and its threads, and 4 the wait for changes. A group of one would have no such call, but needs about 32 GB for the window beside its heap; these hosts have 32 GiB in all.
+- **Messages.** Sockets, TLS, dispatch, planning and the scheduler are 34% of a worker, and the kernel is over two thirds of a log host's busy time. There are about 550 commits a second, each of which reaches all 16 shards.
+- **Rows.** Steps are 33% of a worker, and tails and segments 17%. Each view still reads its rows [by itself](bit-sliced-cells.md).
