@@ -5,7 +5,7 @@
 
   <groupId>com.sonmar</groupId>
   <artifactId>sonmar</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Distributed SQL over a replicated log and an Iceberg archive, read as one table</description>
 

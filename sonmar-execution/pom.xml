@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.sonmar</groupId>
     <artifactId>sonmar</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>sonmar-execution</artifactId>
