@@ -77,7 +77,6 @@ class LogNodeTest {
     void keepsAcknowledgedEntriesThroughFailoverDiskLossAndRestart() throws IOException {
         appendEntries(200, 50_000);
         appendEntries(1, LogClient.MAX_PAYLOAD_BYTES);
-        Futures.getResult(client.writeBarrier(3));
         CommitRequest keyedRequest = CommitRequest.createBuilder(3)
                 .addOutcome("load-17", new byte[] {1, 2})
                 .addRegister(new LogRegister("progress", 1, new byte[] {3}))
@@ -152,6 +151,7 @@ class LogNodeTest {
 
     @Test
     void readsPartsInTheOrderOfTheirCommitsWithTheBarriersVersion() {
+        Futures.getResult(client.writeBarrier(1));
         CommitRequest first = Commits.stageParts(client, 1, new LogPart(0, 1, 1, new byte[] {1}))
                 .buildRequest();
         var _ = Commits.stageParts(client, 1, new LogPart(0, 1, 1, new byte[] {2}));
@@ -170,7 +170,7 @@ class LogNodeTest {
                 .containsExactly("3 in version 1", "1 in version 2");
         assertThat(Futures.getResult(client.writeBarrier(2)).commitId()).isEqualTo(77);
         assertThat(Futures.getResult(client.findCut(List.of(1L, 0L, 0L, 0L))))
-                .isEqualTo(new CutPositions(List.of(1L, 1L, 0L, 0L), 0));
+                .isEqualTo(new CutPositions(List.of(1L, 1L, 0L, 0L), 1));
     }
 
     /** Returns once the shard's leader has learned of the trim. */
@@ -197,6 +197,7 @@ class LogNodeTest {
             parts[index] = new LogPart(index % SHARD_COUNT, 1, 1, new byte[payloadBytes]);
             random.nextBytes(parts[index].payload());
         }
+        Futures.getResult(client.writeBarrier(3));
         CommitResult result = Futures.getResult(
                 client.commit(Commits.stageParts(client, 3, parts).buildRequest()));
         List<Long> positions = new ArrayList<>(((CommitResult.Committed) result).positions());

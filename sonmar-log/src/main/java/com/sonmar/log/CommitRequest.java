@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One atomic commit. Nobody changes its arrays.
  *
- * @param contentVersion the catalog version that the writer used; refused if below the last barrier's. The parts get this version,
+ * @param contentVersion the catalog version that the writer used; refused unless it is the last barrier's. The parts get this version,
  *     or that of {@code barrier}.
  * @param parts get their shards' next positions in this order
  * @param writtenKeys what later conditions compare with; a table that has parts and no element here is written in every row

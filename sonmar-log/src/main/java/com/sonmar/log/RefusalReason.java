@@ -4,7 +4,7 @@ import com.sonmar.common.error.SqlState;
 
 /** Why a commit was definitely not written. */
 public enum RefusalReason {
-    /** The request's catalog version is below the last barrier's. */
+    /** The request's catalog version is not the last barrier's. A fresh cut loads the later version, or completes the barrier. */
     STALE_CATALOG(SqlState.SERIALIZATION_FAILURE),
     /** A {@link CommitCondition} does not hold. */
     CONFLICT(SqlState.SERIALIZATION_FAILURE),

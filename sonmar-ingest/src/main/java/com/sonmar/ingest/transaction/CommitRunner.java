@@ -133,8 +133,9 @@ final class CommitRunner {
             case STALE_CATALOG -> {
                 long staleVersion = catalog.getContentVersion();
                 refreshTables(false);
-                if (catalog.getContentVersion() == staleVersion) {
-                    // The leader has accepted a barrier that is not committed yet.
+                if (round > 1 && catalog.getContentVersion() == staleVersion) {
+                    // The fresh cut had no barrier left to complete, so the leader has accepted one that is not
+                    // committed yet.
                     Futures.sleep(CATALOG_RETRY_DELAY);
                 }
             }

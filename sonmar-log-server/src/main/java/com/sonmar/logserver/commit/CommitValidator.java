@@ -207,6 +207,11 @@ final class CommitValidator {
                     "catalog version " + proposal.contentVersion() + " precedes the barrier of version "
                             + state.getLastBarrier().version());
         }
+        if (precedesItsBarrier(proposal)) {
+            return new Refusal(
+                    RefusalReason.STALE_CATALOG,
+                    "the barrier of catalog version " + proposal.contentVersion() + " is not in the log");
+        }
         for (LogRegister register : proposal.registers()) {
             if (isStale(register)) {
                 return new Refusal(
@@ -240,6 +245,11 @@ final class CommitValidator {
         long barrierVersion = state.getLastBarrier().version();
         return proposal.contentVersion() < barrierVersion
                 || (proposal.barrier() != null && proposal.barrier().version() <= barrierVersion);
+    }
+
+    /** Until that barrier, other gateways still read and commit under the last barrier's version. */
+    private boolean precedesItsBarrier(Proposal proposal) {
+        return proposal.contentVersion() > state.getLastBarrier().version();
     }
 
     private boolean isStale(LogRegister register) {

@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Continues a backup with the commit records on the log nodes' disks. It stops before the first record of which no disk has a part, so
- * the result is a cut. Methods block.
+ * Continues a backup with the commit records on the log nodes' disks. It stops before the first record of which no disk has a part or
+ * the catalog version, so the result is a cut. Methods block.
  */
 public final class CommitReplay {
     private final CatalogBackup backup;
@@ -64,8 +64,15 @@ public final class CommitReplay {
 
     private Optional<RecoveredLog> replayChain(long neededIndex) {
         RecoveredShard chain = commitChains.buildChain(neededIndex);
-        Replay replay = new Replay(buildDataChains(chain), chain.trimPosition());
-        visitRecords(chain, replay::applyRecord);
+        List<RecoveredShard> dataChains = buildDataChains(chain);
+        Replay replay;
+        long maxCatalogVersion = Long.MAX_VALUE;
+        // Release 0.4.0 accepted a part ahead of its catalog version's barrier, which the replay may not reach.
+        do {
+            replay = new Replay(dataChains, chain.trimPosition(), maxCatalogVersion);
+            visitRecords(chain, replay::applyRecord);
+            maxCatalogVersion = replay.catalogVersion;
+        } while (replay.maxPartVersion > maxCatalogVersion);
         if (backup.cut() != null
                 && !ShardPositions.isAtLeast(replay.endPositions, backup.cut().positions())) {
             return Optional.empty();
@@ -157,27 +164,46 @@ public final class CommitReplay {
     /** The log after the records so far. */
     private final class Replay {
         final List<RecoveredShard> dataChains;
+        final long maxCatalogVersion;
         final List<CommitCopy> commits = new ArrayList<>();
         final Set<String> registerNames = new HashSet<>();
         List<Long> startPositions = List.of();
         List<Long> endPositions = List.of();
         long endIndex;
 
+        /** The latest version that the backup and the barriers provide. */
+        long catalogVersion = backup.getVersion();
+
+        /** The latest catalog version of a part that follows the backup. */
+        long maxPartVersion;
+
         @Nullable
         String stopReason;
 
-        Replay(List<RecoveredShard> dataChains, long startIndex) {
+        Replay(List<RecoveredShard> dataChains, long startIndex, long maxCatalogVersion) {
             this.dataChains = dataChains;
+            this.maxCatalogVersion = maxCatalogVersion;
             endIndex = startIndex;
         }
 
         /** Returns false, and leaves the record out, if it follows the backup and is incomplete. */
         boolean applyRecord(CommitRecord record) {
             String gap = findGap(record);
-            if (gap != null && !isInBackup(record)) {
-                stopReason = gap;
-                return false;
+            if (!isInBackup(record)) {
+                long partVersion = record.parts().stream()
+                        .mapToLong(CommitRecord.Part::catalogVersion)
+                        .max()
+                        .orElse(0);
+                stopReason = partVersion > maxCatalogVersion
+                        ? "no restored barrier has catalog version %d, under which record %d was written"
+                                .formatted(partVersion, endIndex)
+                        : gap;
+                if (stopReason != null) {
+                    return false;
+                }
+                maxPartVersion = Math.max(maxPartVersion, partVersion);
             }
+            catalogVersion = Math.max(catalogVersion, record.lastBarrier().version());
             if (record.retention().isFirst()) {
                 startPositions = ShardPositions.getMin(
                         record.positions(), Transforms.mapList(dataChains, RecoveredShard::trimPosition));

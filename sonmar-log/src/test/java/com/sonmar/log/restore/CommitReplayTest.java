@@ -126,6 +126,23 @@ class CommitReplayTest {
         assertThat(log.shards().get(COMMIT_SHARD).endPosition()).isEqualTo(5);
     }
 
+    /** Release 0.4.0 wrote such records. */
+    @Test
+    void keepsAPartThatPrecedesItsBarrierOnlyWithThatBarrier() {
+        CommitRecord.Part earlyPart = new CommitRecord.Part(new StagedPart(0, 1, 4, 1), 7);
+        records.add(createRecord(5, List.of(earlyPart, createPart(1, 4)), List.of(), CommitRecord.Retention.NONE));
+        EntryRange[] dataRanges = {new EntryRange(0, 1, 0, 5), new EntryRange(1, 1, 0, 5)};
+
+        RecoveredLog withoutBarrier = replayRecords(1, dataRanges).orElseThrow();
+        records.add(createRecord(5, List.of(), List.of(createBarrier(7)), CommitRecord.Retention.NONE));
+        RecoveredLog withBarrier = replayRecords(1, dataRanges).orElseThrow();
+
+        assertThat(withoutBarrier.lossReason()).contains("no restored barrier has catalog version 7");
+        assertThat(withoutBarrier.endPositions()).containsExactly(4L, 4L);
+        assertThat(withBarrier.lossReason()).isNull();
+        assertThat(withBarrier.endPositions()).containsExactly(5L, 5L);
+    }
+
     @Test
     void disksThatEndBeforeTheBackupAreNotUsed() {
         assertThat(replayRecords(5, new EntryRange(0, 1, 0, 4), new EntryRange(1, 1, 0, 4)))

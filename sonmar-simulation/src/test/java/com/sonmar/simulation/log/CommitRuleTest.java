@@ -129,6 +129,12 @@ class CommitRuleTest {
                         _ -> false,
                         "no stale write follows"),
                 new SafetyRule(
+                        "6: a content version without its barrier is refused",
+                        LOG,
+                        "logserver.commit.CommitValidator#precedesItsBarrier",
+                        _ -> false,
+                        "no write precedes its barrier|no stale write follows"),
+                new SafetyRule(
                         "6: a part has the version of its commit's barrier",
                         LOG,
                         "logserver.commit.RecordWriter#getPartVersion",

@@ -222,6 +222,20 @@ final class HistoryChecker {
         }
     }
 
+    void checkNoWritePrecedesItsBarrier() {
+        for (int shard = 0; shard < history.logs.size(); shard++) {
+            for (CutPositions cut : streamCuts().toList()) {
+                Map.Entry<Long, DataEntry> last =
+                        history.logs.get(shard).lowerEntry(cut.positions().get(shard));
+                if (last != null) {
+                    assertThat(last.getValue().catalogVersion())
+                            .as("catalog version of %s in %s", last.getValue(), cut)
+                            .isLessThanOrEqualTo(cut.barrierVersion());
+                }
+            }
+        }
+    }
+
     void checkBarriersNameTheirCommits() {
         Map<Long, Long> commitIdsByVersion = new HashMap<>();
         for (History.Commit commit : listLoggedCommits()) {

@@ -71,6 +71,7 @@ public final class LogSimulation {
         runChecker("P2 (each key commits once)", checker::checkEachKeyCommitsOnce);
         runChecker("P2 (registers change with their commits)", checker::checkRegistersChangeWithTheirCommits);
         runChecker("P3 (no stale write follows a barrier)", checker::checkNoStaleWriteFollowsABarrier);
+        runChecker("P3 (no write precedes its barrier)", checker::checkNoWritePrecedesItsBarrier);
         runChecker("P3 (barriers name their commits)", checker::checkBarriersNameTheirCommits);
         runChecker("P3 (table versions show new entries)", checker::checkTableVersionsShowNewEntries);
         runChecker("P4 (reads of a position are identical)", checker::checkReadsAreIdentical);

@@ -82,6 +82,8 @@ class MigrationTest {
 
         var _ = scheduler.getResult(client.stagePart(new LogPart(0, 1, 1, new byte[] {9})));
         Commits.assertRefused(commitPart(2), RefusalReason.STALE_CATALOG);
+        Commits.assertRefused(commitPart(4), RefusalReason.STALE_CATALOG);
+        scheduler.getResult(client.writeBarrier(4));
         Commits.assertCommittedUpTo(commitPart(4), 5);
         restartAllHosts();
 

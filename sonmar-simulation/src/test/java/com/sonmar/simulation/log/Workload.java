@@ -16,6 +16,7 @@ import com.sonmar.log.LogRegister;
 import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.RefusalReason;
 import com.sonmar.log.StagedPart;
 import com.sonmar.log.TableKeys;
 import com.sonmar.simulation.environment.Scheduler;
@@ -120,6 +121,7 @@ final class Workload {
     /** Checks progress: a new commit in all shards succeeds, and every untrimmed entry can be read, twice. */
     void verifyProgress() {
         LogClient client = clients.getFirst();
+        scheduler.getResult(client.writeBarrier(catalogVersion));
         long id = ++lastCommitId;
         List<LogPart> parts = IntStream.range(0, shardCount)
                 .mapToObj(shard -> createPart(id, shard, shard, 1))
@@ -244,6 +246,10 @@ final class Workload {
         } else if (commit.result() instanceof CommitResult.Duplicate(Map<String, byte[]> outcomesByKey)) {
             outcomesByKey.values().forEach(outcome -> reportedCommitIds.add(History.getCommitId(outcome)));
             runCutRound(client);
+        } else if (commit.result() instanceof CommitResult.Refused refused
+                && refused.reason() == RefusalReason.STALE_CATALOG
+                && commit.request().contentVersion() > completedBarrierVersion) {
+            writeBarrier(client, commit.request().contentVersion());
         }
     }
 
@@ -357,7 +363,9 @@ final class Workload {
 
     private void runRareOperation(LogClient client) {
         if (scheduler.drawChance(0.02)) {
-            writeBarrier(client, ++catalogVersion);
+            // Writers learn of the version before its barrier is sent.
+            long version = ++catalogVersion;
+            scheduler.schedule(scheduler.drawDelay(MAX_OPERATION_GAP), () -> writeBarrier(client, version));
         } else if (scheduler.drawChance(0.02)) {
             sendCommit(client, createTransaction(catalogVersion++, true));
             long version = catalogVersion;

@@ -61,6 +61,12 @@ class SafetyRuleTest {
                         _ -> false,
                         "P1"),
                 new SafetyRule(
+                        "a commit has the version of the last barrier",
+                        toSimulation(SystemScenarioTest::writeUnderATruncateWithoutABarrierPrecedesLaterWrites),
+                        "logserver.commit.CommitValidator#precedesItsBarrier",
+                        _ -> false,
+                        "the rows after the TRUNCATE"),
+                new SafetyRule(
                         "a cut has the version of the last barrier",
                         SYSTEM,
                         "coordinator.LogCutResolver#hasLaterBarrier",

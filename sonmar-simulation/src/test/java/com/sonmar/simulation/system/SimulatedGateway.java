@@ -33,6 +33,7 @@ import com.sonmar.kafka.TaskServices;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
@@ -115,6 +116,10 @@ final class SimulatedGateway implements AutoCloseable {
 
     /** Runs a message whose statements return no rows, and returns the last command tag. */
     String execute(Map<String, String> sessionSettings, String sql) {
+        return execute(sessionSettings, sql, () -> {});
+    }
+
+    String execute(Map<String, String> sessionSettings, String sql, Runnable beforeCommit) {
         try (GatewaySession session = openSession(User.ADMIN.name(), sessionSettings)) {
             List<SessionStatement> statements = session.parse(sql);
             String tag = "";
@@ -122,8 +127,18 @@ final class SimulatedGateway implements AutoCloseable {
                 session.setMoreStatements(index < statements.size() - 1);
                 tag = ((StatementResult.Completion) statements.get(index).execute(List.of())).tag();
             }
+            beforeCommit.run();
             return session.hasWriteGroup() ? session.commitWriteGroup().getLast() : tag;
         }
+    }
+
+    /** Stores the catalog version of a TRUNCATE whose session ends before it writes the barrier. */
+    void truncateWithoutBarrier(String tableName) {
+        services.catalogStore().editCatalog(catalog -> {
+            TableEntry table = catalog.getTable(tableName);
+            return List.of(CatalogEdit.forTable(
+                    table.withDefinition(table.definition().withTruncateVersion(catalog.getVersion() + 1))));
+        });
     }
 
     QueryResult query(Map<String, String> sessionSettings, String sql) {

@@ -257,6 +257,32 @@ class SystemScenarioTest {
     }
 
     @Test
+    void writeUnderATruncateWithoutABarrierPrecedesLaterWrites() {
+        runScenario(Map.of("tiering.expiry-interval", "1h"), () -> {
+            client.executeUntilSuccess("CREATE TABLE stock (id bigint PRIMARY KEY)");
+            assertThat(client.execute("INSERT INTO stock VALUES (0)", otherGateway))
+                    .isTrue();
+            cluster.network.cutLink(SimulatedZooKeeper.HOST, otherGateway.name, Duration.ofSeconds(1));
+            Futures.getResult(gateway.submit(
+                    SimulatedGateway.class,
+                    service -> service.execute(Map.of(), "INSERT INTO stock VALUES (1)", () -> {
+                        service.truncateWithoutBarrier("stock");
+                        // The gateway adopts the version from its watch.
+                        Futures.sleep(Duration.ofMillis(100));
+                    })));
+
+            assertThat(client.execute("INSERT INTO stock VALUES (2)", otherGateway))
+                    .isTrue();
+
+            assertThat(startQuery(Map.of(), "SELECT id FROM stock ORDER BY id")
+                            .join()
+                            .rows())
+                    .as("the rows after the TRUNCATE")
+                    .containsExactly(List.of(1L), List.of(2L));
+        });
+    }
+
+    @Test
     void readerFinishesTheReloadOfAPausedGateway() {
         runScenario(Map.of("tiering.expiry-interval", "1h"), () -> {
             HeldRequest proposal = startReload();
