@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>sonmar-test-support</artifactId>
-  <description>A real PostgreSQL that tests compare results with</description>
+  <description>A real PostgreSQL that tests compare results with, and faults of spill files</description>
 
   <dependencies>
     <dependency>

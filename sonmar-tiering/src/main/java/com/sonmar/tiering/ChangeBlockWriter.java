@@ -5,12 +5,12 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.entry.EncodedChanges;
 import com.sonmar.log.entry.RowChanges;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,12 +58,11 @@ final class ChangeBlockWriter {
             blockStarts[block + 1] = blockStarts[block] + payloads.get(block).length + parts.getLast().length;
         }
         byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
-        ByteBuffer buffer = memory.allocateImmutable(bytes, bytes.length).asByteBuffer();
+        SpillableBytes buffer = memory.allocateImmutable(bytes, bytes.length);
         return IntStream.range(0, rowCounts.length)
                 .filter(block -> rowCounts[block] > 0)
-                .mapToObj(block -> new ChangeBlock(
-                        buffer.slice(blockStarts[block], blockStarts[block + 1] - blockStarts[block]),
-                        rowCounts[block]))
+                .mapToObj(
+                        block -> new ChangeBlock(buffer, blockStarts[block], blockStarts[block + 1], rowCounts[block]))
                 .toList();
     }
 

@@ -104,7 +104,10 @@ final class LatestChanges {
                 }
             }
             if (liveCount > 0) {
-                consumer.accept(changes.rows().selectRows(liveRows, liveCount));
+                EncodedBatch rows = changes.rows().selectRows(liveRows, liveCount);
+                // A spilled block has been copied to the heap, where a few buffered rows must not keep all of it.
+                boolean isCompacted = block.bytes().findResidentBytes() == null && liveCount < liveRows.length / 2;
+                consumer.accept(isCompacted ? EncodedBatch.of(rows.decodeRows()) : rows);
             }
             firstRow += liveRows.length;
         }

@@ -85,8 +85,7 @@ public final class TieringNode implements RoleService {
         Settings settings = node.settings();
         ObjectStore store = new ObjectStore(settings);
         ArchiveReader reader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
-        SpillableMemory memory =
-                SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
+        SpillableMemory memory = SpillableMemory.create(settings, node.dataDirectory());
         OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
         Archive archive = new Archive(store);
         TieringPeers peers = new TieringPeers(node.metadata().getMembership(), node.rpcClient(), self);

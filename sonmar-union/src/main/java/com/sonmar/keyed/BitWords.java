@@ -1,8 +1,7 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** Builds an off-heap array of 64-bit words that has fields of any width, and reads such fields. */
@@ -16,18 +15,14 @@ final class BitWords {
         wordCount = headerWordCount;
     }
 
-    static long getWord(MemorySegment words, long index) {
-        return words.getAtIndex(ValueLayout.JAVA_LONG, index);
-    }
-
     /** Returns element {@code index} of the fields of {@code width} bits that start at {@code firstWord}. */
-    static long getField(MemorySegment words, long firstWord, int width, int index) {
+    static long getField(SpillableLongs words, long firstWord, int width, int index) {
         if (width == 0) {
             return 0;
         }
         int bit = index * width;
         long word = firstWord + (bit >>> 6);
-        return (getWord(words, word) >>> bit | getWord(words, word + 1) << 1 << ~bit) & -1L >>> -width;
+        return (words.getLong(word) >>> bit | words.getLong(word + 1) << 1 << ~bit) & -1L >>> -width;
     }
 
     static int countBits(long unsignedValue) {
@@ -64,8 +59,11 @@ final class BitWords {
     }
 
     /** The result has one more word, which {@link #getField} may load. */
-    MemorySegment copyWords(SpillableMemory memory) {
-        long byteCount = (wordCount + 1L) * Long.BYTES;
-        return memory.allocate(byteCount).copyFrom(MemorySegment.ofArray(words).asSlice(0, byteCount));
+    SpillableLongs copyWords(SpillableMemory memory) {
+        SpillableLongs copy = memory.allocateLongs(wordCount + 1L);
+        for (int index = 0; index < wordCount; index++) {
+            copy.setLong(index, words[index]);
+        }
+        return copy;
     }
 }

@@ -1,14 +1,14 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
 
 /** Integers off heap, as bit-packed differences from the minimum of their block. */
 final class BlockedLongs {
     private static final int BLOCK_SIZE = 256;
 
     /** The minimum and the header of each block, then the differences. */
-    private final MemorySegment words;
+    private final SpillableLongs words;
 
     BlockedLongs(long[] values, SpillableMemory memory) {
         BitWords builder = new BitWords(2 * Math.ceilDiv(values.length, BLOCK_SIZE));
@@ -30,12 +30,12 @@ final class BlockedLongs {
 
     long getValue(int index) {
         long minWord = index / BLOCK_SIZE * 2L;
-        long header = BitWords.getWord(words, minWord + 1);
-        return BitWords.getWord(words, minWord)
+        long header = words.getLong(minWord + 1);
+        return words.getLong(minWord)
                 + BitWords.getField(words, header >>> Byte.SIZE, (byte) header, index % BLOCK_SIZE);
     }
 
     long getSizeInBytes() {
-        return words.byteSize();
+        return words.getSizeInBytes();
     }
 }

@@ -1,19 +1,18 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /** An off-heap Bloom filter of keys, which reads one word for each test and admits about 0.5% of absent keys. */
 public final class KeyBloomFilter implements KeyIndex {
     private static final int KEYS_PER_WORD = 4;
 
-    private final MemorySegment words;
+    private final SpillableLongs words;
     private final long wordCount;
 
     public KeyBloomFilter(long keyCount, SpillableMemory memory) {
         wordCount = keyCount / KEYS_PER_WORD + 1;
-        words = memory.allocate(wordCount * Long.BYTES);
+        words = memory.allocateLongs(wordCount);
     }
 
     public void addKeys(KeyDigests keys) {
@@ -23,8 +22,7 @@ public final class KeyBloomFilter implements KeyIndex {
     }
 
     private void addHash(long hash) {
-        words.setAtIndex(
-                ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
+        words.setLong(Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
     }
 
     /** Removes the keys from {@code batch} that were certainly not added. */
@@ -62,11 +60,11 @@ public final class KeyBloomFilter implements KeyIndex {
 
     @Override
     public long getSizeInBytes() {
-        return words.byteSize();
+        return words.getSizeInBytes();
     }
 
     private long getWord(long hash) {
-        return words.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount));
+        return words.getLong(Math.unsignedMultiplyHigh(hash, wordCount));
     }
 
     /** A shift uses the low six bits of its distance. */

@@ -1,8 +1,7 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /** An off-heap hash table from primary key to row number, with linear probing. Not thread-safe. */
 public final class KeyHashTable {
@@ -13,7 +12,7 @@ public final class KeyHashTable {
     /** The longs of a slot: the row number plus one (0 if empty), then the digest. */
     private int slotWidth;
 
-    private MemorySegment slots = MemorySegment.NULL;
+    private SpillableLongs slots = SpillableLongs.EMPTY;
     private long capacity;
     private long entryCount;
     private long firstRetainedRow;
@@ -38,9 +37,7 @@ public final class KeyHashTable {
 
     /** Returns a value for {@link ProbeBatch#loadedValues}. */
     long prefetchSlot(long hash) {
-        return capacity == 0
-                ? 0
-                : slots.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, capacity) * slotWidth);
+        return capacity == 0 ? 0 : slots.getLong(Math.unsignedMultiplyHigh(hash, capacity) * slotWidth);
     }
 
     /** Lets the index drop the keys of rows before {@code row} when it next grows. */
@@ -50,13 +47,13 @@ public final class KeyHashTable {
 
     private long put(long first, long second, long row) {
         long slot = findSlot(first, second);
-        long previous = slots.getAtIndex(ValueLayout.JAVA_LONG, slot) - 1;
-        slots.setAtIndex(ValueLayout.JAVA_LONG, slot, row + 1);
+        long previous = slots.getLong(slot) - 1;
+        slots.setLong(slot, row + 1);
         if (previous == ABSENT) {
             entryCount++;
-            slots.setAtIndex(ValueLayout.JAVA_LONG, slot + 1, first);
+            slots.setLong(slot + 1, first);
             if (slotWidth == 3) {
-                slots.setAtIndex(ValueLayout.JAVA_LONG, slot + 2, second);
+                slots.setLong(slot + 2, second);
             }
         }
         return previous;
@@ -65,36 +62,35 @@ public final class KeyHashTable {
     /** Returns the index of the first long of the key's slot, or of the empty slot where it belongs. */
     private long findSlot(long first, long second) {
         long hash = KeyDigests.computeHash(first, second);
-        for (long index = Math.unsignedMultiplyHigh(hash, capacity); ; index = index + 1 == capacity ? 0 : index + 1) {
+        long index = Math.unsignedMultiplyHigh(hash, capacity);
+        for (long probeCount = 0; probeCount < capacity; probeCount++) {
             long slot = index * slotWidth;
-            if (slots.getAtIndex(ValueLayout.JAVA_LONG, slot) == 0
-                    || (slots.getAtIndex(ValueLayout.JAVA_LONG, slot + 1) == first
-                            && (slotWidth == 2 || slots.getAtIndex(ValueLayout.JAVA_LONG, slot + 2) == second))) {
+            if (slots.getLong(slot) == 0
+                    || (slots.getLong(slot + 1) == first && (slotWidth == 2 || slots.getLong(slot + 2) == second))) {
                 return slot;
             }
+            index = index + 1 == capacity ? 0 : index + 1;
         }
+        throw new IllegalStateException("a hash table of " + entryCount + " keys has no free slot among " + capacity);
     }
 
     private void rebuild(long additionalCount) {
-        MemorySegment oldSlots = slots;
+        SpillableLongs oldSlots = slots;
         long oldEnd = capacity * slotWidth;
         long retainedCount = 0;
         for (long slot = 0; slot < oldEnd; slot += slotWidth) {
-            if (oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot) > firstRetainedRow) {
+            if (oldSlots.getLong(slot) > firstRetainedRow) {
                 retainedCount++;
             }
         }
         long newCapacity = Math.max(minCapacity, retainedCount * 5 / 2 + additionalCount * 3 / 2 + 1);
-        slots = memory.allocate(newCapacity * slotWidth * Long.BYTES);
+        slots = memory.allocateLongs(newCapacity * slotWidth);
         capacity = newCapacity;
         entryCount = 0;
         for (long slot = 0; slot < oldEnd; slot += slotWidth) {
-            long row = oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot) - 1;
+            long row = oldSlots.getLong(slot) - 1;
             if (row >= firstRetainedRow) {
-                put(
-                        oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot + 1),
-                        slotWidth == 2 ? 0 : oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot + 2),
-                        row);
+                put(oldSlots.getLong(slot + 1), slotWidth == 2 ? 0 : oldSlots.getLong(slot + 2), row);
             }
         }
     }

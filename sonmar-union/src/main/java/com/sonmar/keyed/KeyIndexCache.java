@@ -45,13 +45,13 @@ final class KeyIndexCache {
 
     KeyIndexCache(ArchiveReader reader, SpillableMemory memory, long maxBytes) {
         this.reader = reader;
-        this.memory = memory;
         indexes = Caffeine.newBuilder()
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .maximumWeight(maxBytes)
                 .<Key, KeyIndex>weigher((_, index) -> Math.toIntExact(ENTRY_BYTES + index.getSizeInBytes()))
                 .executor(Runnable::run)
                 .buildAsync();
+        this.memory = memory.withLossListener(indexes.synchronous()::invalidateAll);
     }
 
     CompletableFuture<RowGroupKeys> loadKeys(TableDefinition table, ArchiveFile file, RowGroup rowGroup) {

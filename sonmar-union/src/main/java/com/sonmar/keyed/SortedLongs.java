@@ -1,9 +1,7 @@
 package com.sonmar.keyed;
 
-import static com.sonmar.keyed.BitWords.getWord;
-
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
 
 /**
  * Ascending integers off heap, which are searched without being decoded. A sparse index has the first value of each block, and a block
@@ -13,7 +11,7 @@ final class SortedLongs {
     private static final int BLOCK_SIZE = 256;
 
     /** The blocks' first values, then their headers, then the high and the low bits of each. */
-    private final MemorySegment words;
+    private final SpillableLongs words;
 
     private final int size;
     private final int blockCount;
@@ -45,15 +43,15 @@ final class SortedLongs {
         int block = 0;
         for (int count = blockCount; count > 1; count -= count >>> 1) {
             int middle = block + (count >>> 1);
-            block = getWord(words, middle) < value ? middle : block;
+            block = words.getLong(middle) < value ? middle : block;
         }
-        long base = getWord(words, block);
+        long base = words.getLong(block);
         if (base >= value) {
             return base == value ? 0 : ~0;
         }
         int start = block * BLOCK_SIZE;
         int count = Math.min(BLOCK_SIZE, size - start);
-        long header = getWord(words, blockCount + block);
+        long header = words.getLong(blockCount + block);
         int lowWidth = (byte) header;
         int maxHigh = (int) header >>> Byte.SIZE;
         long firstWord = header >>> Integer.SIZE;
@@ -63,7 +61,7 @@ final class SortedLongs {
             long firstLowWord = firstWord + Math.ceilDiv(count + maxHigh + 1, Long.SIZE);
             int bit = skipZeros(firstWord, (int) high);
             int index = bit - (int) high;
-            for (; (getWord(words, firstWord + (bit >>> 6)) >>> bit & 1) != 0; bit++, index++) {
+            for (; (words.getLong(firstWord + (bit >>> 6)) >>> bit & 1) != 0; bit++, index++) {
                 long candidate = BitWords.getField(words, firstLowWord, lowWidth, index);
                 if (candidate >= low) {
                     return candidate == low ? start + index : ~(start + index);
@@ -73,7 +71,7 @@ final class SortedLongs {
                 return ~(start + index);
             }
         }
-        return block + 1 < blockCount && getWord(words, block + 1) == value ? start + count : ~(start + count);
+        return block + 1 < blockCount && words.getLong(block + 1) == value ? start + count : ~(start + count);
     }
 
     /** Returns the number of values that do not exceed {@code value}. */
@@ -83,14 +81,14 @@ final class SortedLongs {
     }
 
     long getSizeInBytes() {
-        return words.byteSize();
+        return words.getSizeInBytes();
     }
 
     /** Returns the offset of the bit after the first {@code zeroCount} zeros from {@code firstWord} on. */
     private int skipZeros(long firstWord, int zeroCount) {
         int remainingCount = zeroCount;
         for (int word = 0; remainingCount > 0; word++) {
-            long zeros = ~getWord(words, firstWord + word);
+            long zeros = ~words.getLong(firstWord + word);
             if (Long.bitCount(zeros) >= remainingCount) {
                 return word * Long.SIZE
                         + Long.numberOfTrailingZeros(Long.expand(1L << (remainingCount - 1), zeros))

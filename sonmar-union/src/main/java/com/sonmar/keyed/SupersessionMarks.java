@@ -1,8 +1,7 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * For each row of a tail chunk, the log position of the first change that replaced or deleted it. A
@@ -12,23 +11,23 @@ import java.lang.foreign.ValueLayout;
  */
 public final class SupersessionMarks {
     /** Holds {@code Long.MAX_VALUE - position}, so that zeroed memory means not superseded. */
-    private final MemorySegment marks;
+    private final SpillableLongs marks;
 
     /** One bit for each row that has a mark, so that a scan reads only those. */
-    private final MemorySegment markedBits;
+    private final SpillableLongs markedBits;
 
     private long firstPosition = Long.MAX_VALUE;
 
     public SupersessionMarks(long rowCount, SpillableMemory memory) {
-        marks = memory.allocate(rowCount * Long.BYTES);
-        markedBits = memory.allocate(Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES);
+        marks = memory.allocateLongs(rowCount);
+        markedBits = memory.allocateLongs(Math.ceilDiv(rowCount, Long.SIZE));
     }
 
     /** Records that the change at {@code position} superseded {@code row}, unless an earlier one did. */
     public void mark(long row, long position) {
         if (position < getPosition(row)) {
-            marks.setAtIndex(ValueLayout.JAVA_LONG, row, Long.MAX_VALUE - position);
-            markedBits.setAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE, getMarkedBits(row) | 1L << row);
+            marks.setLong(row, Long.MAX_VALUE - position);
+            markedBits.setLong(row / Long.SIZE, getMarkedBits(row) | 1L << row);
             firstPosition = Math.min(firstPosition, position);
         }
     }
@@ -52,11 +51,11 @@ public final class SupersessionMarks {
 
     /** Returns the word that has the bit of {@code row}. */
     long getMarkedBits(long row) {
-        return markedBits.getAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE);
+        return markedBits.getLong(row / Long.SIZE);
     }
 
     /** Returns the position of the change that superseded {@code row}, or {@code Long.MAX_VALUE}. */
     public long getPosition(long row) {
-        return Long.MAX_VALUE - marks.getAtIndex(ValueLayout.JAVA_LONG, row);
+        return Long.MAX_VALUE - marks.getLong(row);
     }
 }

@@ -26,7 +26,7 @@ public final class VersionColumns {
     private record Copy(PackedBlocks blocks) implements KeyIndex {
         @Override
         public long getSizeInBytes() {
-            return blocks.bytes().capacity();
+            return blocks.bytes().getSize();
         }
     }
 

@@ -21,7 +21,7 @@ class WorkerFailuresTest {
         try (ScanRegistry scans = new ScanRegistry()) {
             SonmarException failure = catchThrowableOfType(SonmarException.class, () -> {
                 Futures.getResult(scans.start(1, _ -> {
-                    throw new AssertionError("allocated " + memory.allocate(1024));
+                    throw new AssertionError("allocated " + memory.allocateLongs(128));
                 }));
                 while (true) {
                     Futures.getResult(scans.poll(1));

@@ -93,6 +93,6 @@ final class HeapColumns<K> {
     }
 
     private static int getWeight(PackedBlocks blocks) {
-        return ENTRY_OVERHEAD_BYTES + blocks.bytes().capacity();
+        return ENTRY_OVERHEAD_BYTES + blocks.bytes().getSize();
     }
 }

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.SpillableBytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,13 @@ public final class StoredColumn implements EncodedColumn {
         this.offset = offset;
         this.rowCount = rowCount;
         this.summary = summary;
+    }
+
+    /** Returns the column from {@code start} to {@code end} of {@code bytes}. */
+    public static EncodedColumn openRange(SpillableBytes bytes, int start, int end, int rowCount, LongSummary summary) {
+        return bytes.findResidentBytes() instanceof ByteBuffer resident
+                ? new StoredColumn(resident, start, rowCount, summary)
+                : new SpilledColumn(bytes, start, end, rowCount, summary);
     }
 
     @Override

@@ -39,6 +39,8 @@ public enum HeapLimit {
     TAIL_READS(1.0 / 4),
     OPEN_TAIL_CHUNKS(1.0 / 24),
     SAVED_VIEWS(1.0 / 128),
+    SPILL_CHECKSUMS(1.0 / 32),
+    SPILLED_PAGES(1.0 / 128),
 
     // Totals of a tiering node.
     /** A writer holds its buffer twice while it sorts. */

@@ -11,7 +11,12 @@ public final class MemorySettings {
             32,
             "Native memory for log tails, key indexes and the rows that views read, as a multiple of the JVM's direct memory limit, which by default equals its maximum heap. The rest spills to files. `configure` gives workers 1.4.");
 
-    public static final List<Setting<?>> ALL = List.of(OFF_HEAP_FRACTION);
+    public static final Setting<Long> SPILL_LIMIT = Setting.ofByteSize(
+            "memory.spill-limit",
+            "128GiB",
+            "The files of a worker or tiering node for what exceeds memory.off-heap-fraction, and for cache.disk-size; at most half of the data directory's disk, and 32 times the heap.");
+
+    public static final List<Setting<?>> ALL = List.of(OFF_HEAP_FRACTION, SPILL_LIMIT);
 
     private MemorySettings() {}
 }

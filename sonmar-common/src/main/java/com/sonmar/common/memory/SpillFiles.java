@@ -1,128 +1,116 @@
 package com.sonmar.common.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.channels.ClosedByInterruptException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Allocates segments in mapped temporary files. The range of a collected segment is reused, so that a few long-lived
- * segments do not hold the disk space of many dead ones, and a file disappears with its last segment. Each range is first
- * written through its file: a full disk is then an error here, and not a fault on a later memory access. Thread-safe.
+ * Allocates extents in unnamed temporary files, up to a limit. Freed ranges are reused, and a file disappears with its last extent.
+ * Thread-safe.
  */
 final class SpillFiles {
-    private static final int FILE_BYTES = 32 << 20;
-    private static final byte[] ZEROS = new byte[1 << 16];
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpillFiles.class);
+    private static final long MAX_FILE_BYTES = 64 << 20;
+    private static final int MIN_FILE_COUNT = 16;
 
     private final Path directory;
+    private final long limitBytes;
+    private final long defaultFileBytes;
 
-    /** Ranges are in memory addresses. No file is written to its end, so those of two files never touch. */
+    /** All files share one address space, with gaps between them. */
     private final FreeRanges freeRanges = new FreeRanges();
 
-    /** The written part of each file, by its address. */
-    private final NavigableMap<Long, MemorySegment> writtenParts = new TreeMap<>();
+    private final NavigableMap<Long, OpenFile> filesByAddress = new TreeMap<>();
+    private long nextAddress;
+    private long capacityBytes;
 
-    private @Nullable RandomAccessFile file;
-    private MemorySegment mapping = MemorySegment.NULL;
-    private long offset;
+    private static final class OpenFile {
+        /** Interrupting one reader would close a channel for all. */
+        final RandomAccessFile file;
 
-    SpillFiles(Path directory) {
-        this.directory = directory;
-    }
+        final Range<Long> range;
+        long usedEndOffset;
 
-    MemorySegment allocateZeros(long byteCount) {
-        MemorySegment reused = takeFreeRange(byteCount);
-        return reused != null ? reused.fill((byte) 0) : appendBytes(ZEROS, byteCount);
-    }
-
-    MemorySegment allocateCopy(byte[] bytes, int byteCount) {
-        MemorySegment reused = takeFreeRange(byteCount);
-        return reused != null
-                ? reused.copyFrom(MemorySegment.ofArray(bytes).asSlice(0, byteCount))
-                : appendBytes(bytes, byteCount);
-    }
-
-    /** Returns the disk space of the files, including their free ranges. */
-    synchronized long getFileBytes() {
-        return writtenParts.values().stream().mapToLong(MemorySegment::byteSize).sum();
-    }
-
-    private synchronized @Nullable MemorySegment takeFreeRange(long byteCount) {
-        Range<Long> range = freeRanges.takeBestFit(byteCount);
-        return range == null ? null : FreeRanges.createSegment(range, byteCount, this::releaseRange);
-    }
-
-    /** Returns a segment of {@code byteCount} bytes, in which {@code bytes} is truncated or repeated. */
-    private synchronized MemorySegment appendBytes(byte[] bytes, long byteCount) {
-        long alignedCount = FreeRanges.getSize(FreeRanges.toAlignedRange(0, byteCount));
-        try {
-            RandomAccessFile target = file == null || offset + alignedCount >= mapping.byteSize()
-                    ? openFile(Math.max(FILE_BYTES, alignedCount + 1))
-                    : file;
-            target.seek(offset);
-            for (long written = 0; written < byteCount; written += bytes.length) {
-                target.write(bytes, 0, (int) Math.min(bytes.length, byteCount - written));
-            }
-        } catch (IOException e) {
-            throw new LocalDiskException(
-                    SqlState.INSUFFICIENT_RESOURCES,
-                    "cannot spill " + byteCount + " bytes to " + directory + ": " + e,
-                    e);
+        OpenFile(RandomAccessFile file, Range<Long> range) {
+            this.file = file;
+            this.range = range;
         }
-        Range<Long> range = FreeRanges.toAlignedRange(mapping.address() + offset, byteCount);
-        offset += alignedCount;
-        writtenParts.put(mapping.address(), mapping.asSlice(0, offset));
-        return FreeRanges.createSegment(range, byteCount, this::releaseRange);
+    }
+
+    SpillFiles(Path directory, long limitBytes) {
+        this.directory = directory;
+        this.limitBytes = limitBytes;
+        defaultFileBytes = SpillExtent.roundUpToPages(Math.min(MAX_FILE_BYTES, limitBytes / MIN_FILE_COUNT));
+    }
+
+    /** Returns an extent that reads as zeros. {@code lossListener} runs if it loses its content. */
+    synchronized SpillExtent allocateExtent(long byteCount, Runnable lossListener) {
+        long alignedCount = SpillExtent.roundUpToPages(byteCount);
+        Range<Long> range = freeRanges.takeBestFit(alignedCount);
+        if (range == null) {
+            try {
+                openFile(Math.max(defaultFileBytes, alignedCount));
+            } catch (IOException e) {
+                throw new LocalDiskException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "cannot spill " + byteCount + " bytes to " + directory + ": " + e,
+                        e);
+            }
+            return allocateExtent(byteCount, lossListener);
+        }
+        OpenFile target = findFile(range);
+        long offset = range.lowerEndpoint() - target.range.lowerEndpoint();
+        target.usedEndOffset = Math.max(target.usedEndOffset, offset + alignedCount);
+        return new SpillExtent(target.file, offset, byteCount, lossListener, () -> releaseRange(range));
+    }
+
+    /** Returns the disk space of the files, including their freed ranges. */
+    synchronized long getFileBytes() {
+        return filesByAddress.values().stream()
+                .mapToLong(file -> file.usedEndOffset)
+                .sum();
+    }
+
+    private void openFile(long byteCount) throws IOException {
+        if (capacityBytes + byteCount > limitBytes) {
+            throw new IOException("the spill files have reached their limit of %d bytes; see %s"
+                    .formatted(limitBytes, MemorySettings.SPILL_LIMIT.key()));
+        }
+        Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
+        RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
+        Files.delete(path);
+        Range<Long> range = FreeRanges.toAlignedRange(nextAddress, byteCount);
+        filesByAddress.put(nextAddress, new OpenFile(file, range));
+        freeRanges.addRange(range);
+        capacityBytes += byteCount;
+        nextAddress += byteCount + SpillExtent.PAGE_BYTES;
     }
 
     private synchronized void releaseRange(Range<Long> range) {
-        Range<Long> coalesced = freeRanges.addRange(range);
-        MemorySegment part = writtenParts.get(coalesced.lowerEndpoint());
-        if (part == null || part.byteSize() > FreeRanges.getSize(coalesced)) {
-            return;
-        }
-        freeRanges.removeRange(coalesced);
-        writtenParts.remove(part.address());
-        if (part.address() == mapping.address()) {
-            mapping = MemorySegment.NULL;
+        OpenFile target = findFile(range);
+        if (freeRanges.addRange(range).equals(target.range)) {
+            freeRanges.removeRange(target.range);
+            filesByAddress.remove(target.range.lowerEndpoint());
+            capacityBytes -= FreeRanges.getSize(target.range);
+            try {
+                target.file.close();
+            } catch (IOException e) {
+                LOGGER.warn("Cannot close a spill file in {}: {}", directory, e.toString());
+            }
         }
     }
 
-    /** An interrupt is deferred, because a failure would discard a whole tail for the sake of one canceled query. */
-    private RandomAccessFile openFile(long byteCount) throws IOException {
-        boolean isInterrupted = false;
-        try {
-            while (true) {
-                isInterrupted |= Thread.interrupted();
-                mapping = MemorySegment.NULL;
-                if (file != null) {
-                    file.close();
-                }
-                Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
-                file = new RandomAccessFile(path.toFile(), "rw");
-                Files.delete(path);
-                try {
-                    mapping = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
-                    offset = 0;
-                    return file;
-                } catch (ClosedByInterruptException e) {
-                    isInterrupted = true;
-                }
-            }
-        } finally {
-            if (isInterrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
+    private OpenFile findFile(Range<Long> range) {
+        return requireNonNull(filesByAddress.floorEntry(range.lowerEndpoint())).getValue();
     }
 }

@@ -1,71 +1,142 @@
 package com.sonmar.common.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import com.sonmar.common.error.LocalDiskException;
+import com.sonmar.testsupport.SpillFileFaults;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class SpillableMemoryTest {
+    private static final int LONGS_PER_PAGE = SpillExtent.PAGE_BYTES / Long.BYTES;
+
+    /** An array of this length has two pages for each slot of the cache. */
+    private static final long UNCACHED_LENGTH = 2L * SpillPageCache.SLOT_COUNT * LONGS_PER_PAGE;
+
+    private final Random random = new Random(1);
+
     @TempDir
     private Path directory;
 
     @Test
-    void immutableSegmentsSpillBeforeMutableOnes() {
-        SpillableMemory memory = new SpillableMemory(10_000, directory);
-        byte[] bytes = new byte[1500];
-        new Random(1).nextBytes(bytes);
-        List<MemorySegment> segments = Stream.generate(() -> memory.allocateImmutable(bytes, 1001))
+    void immutableBytesSpillBeforeMutableArrays() {
+        SpillableMemory memory = new SpillableMemory(100_000, directory);
+        byte[] bytes = createRandomBytes(15_000);
+        List<SpillableBytes> copies = Stream.generate(() -> memory.allocateImmutable(bytes, 10_001))
                 .limit(20)
                 .toList();
         long spilledBytes = memory.getSpilledBytes();
 
-        MemorySegment mutable = memory.allocate(1600);
+        SpillableLongs mutable = memory.allocateLongs(2000);
 
         assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledBytes);
-        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 1600L, 20 * 1008 + 1600L);
-        assertThat(mutable.toArray(ValueLayout.JAVA_LONG)).containsOnly(0);
-        assertThat(segments)
-                .allSatisfy(segment ->
-                        assertThat(segment.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(Arrays.copyOf(bytes, 1001)));
+        assertThat(LongStream.range(0, 2000).map(mutable::getLong)).containsOnly(0L);
+        assertThat(copies).allSatisfy(copy -> {
+            int start = random.nextInt(10_001);
+            assertThat(copy.readRange(start, 10_001)).isEqualTo(ByteBuffer.wrap(bytes, start, 10_001 - start));
+        });
     }
 
     @Test
-    void reusesTheRangesOfCollectedSegmentsButNotOfReachableSlices() {
+    void spilledArrayKeepsItsValuesBeyondThePageCache() {
+        SpillableLongs longs = new SpillableMemory(0, directory).allocateLongs(UNCACHED_LENGTH + 3);
+        long[] indexes = random.longs(20_000, 0, longs.getLength()).distinct().toArray();
+
+        LongStream.of(indexes).parallel().forEach(index -> {
+            assertThat(longs.getLong(index)).isZero();
+            longs.setLong(index, ~index);
+        });
+
+        assertThat(LongStream.of(indexes).parallel().allMatch(index -> longs.getLong(index) == ~index))
+                .isTrue();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void lostWritesFailTheReadAndReachOnlyTheOwner() throws IOException {
         SpillableMemory memory = new SpillableMemory(0, directory);
-        Random random = new Random(1);
-        List<ByteBuffer> slices = new ArrayList<>();
+        AtomicInteger bytesLossCount = new AtomicInteger();
+        AtomicInteger longsLossCount = new AtomicInteger();
+        SpillableBytes bytes =
+                memory.withLossListener(bytesLossCount::incrementAndGet).allocateImmutable(createRandomBytes(99), 99);
+        SpillableLongs longs =
+                memory.withLossListener(longsLossCount::incrementAndGet).allocateLongs(UNCACHED_LENGTH);
+        longs.setLong(0, 1);
+        longs.setLong(UNCACHED_LENGTH / 2, 1);
+
+        SpillFileFaults.zeroSpillFiles(ProcessHandle.current().pid(), directory);
+
+        assertThatThrownBy(() -> bytes.readRange(0, 1)).isInstanceOf(LocalDiskException.class);
+        assertThat(List.of(bytesLossCount.get(), longsLossCount.get())).containsExactly(1, 0);
+        assertThatThrownBy(() -> longs.getLong(0)).isInstanceOf(LocalDiskException.class);
+        assertThat(List.of(bytesLossCount.get(), longsLossCount.get())).containsExactly(1, 1);
+    }
+
+    @Test
+    void filesStayWithinTheirLimit() {
+        int limitBytes = 1 << 20;
+        SpillableMemory memory = new SpillableMemory(0, directory, limitBytes);
+        byte[] bytes = createRandomBytes(SpillExtent.PAGE_BYTES);
+        List<SpillableBytes> copies = Stream.generate(() -> memory.allocateImmutable(bytes, bytes.length))
+                .limit(limitBytes / bytes.length)
+                .toList();
+
+        assertThatThrownBy(() -> memory.allocateLongs(1))
+                .isInstanceOf(LocalDiskException.class)
+                .hasMessageContaining("memory.spill-limit");
+        assertThat(memory.getSpilledBytes()).isEqualTo(limitBytes);
+        assertThat(copies).allMatch(copy -> copy.readRange(0, bytes.length).equals(ByteBuffer.wrap(bytes)));
+    }
+
+    @Test
+    void reusesTheRangesOfCollectedArraysButNotOfReachableOnes() {
+        SpillableMemory memory = new SpillableMemory(0, directory);
+        byte[] bytes = createRandomBytes(20_000);
+        List<SpillableBytes> retained = new ArrayList<>();
         long allocatedBytes = 0;
         for (int step = 0; step < 500 && memory.getSpilledBytes() >= allocatedBytes / 5; step++) {
             for (int index = 0; index < 10; index++) {
-                MemorySegment temporary = memory.allocate(random.nextInt(1, 20_000));
-                assertThat(temporary.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(new byte[(int) temporary.byteSize()]);
-                allocatedBytes += temporary.fill((byte) 1).byteSize();
+                allocatedBytes += memory.allocateImmutable(bytes, random.nextInt(1, bytes.length))
+                        .getSize();
             }
-            slices.add(memory.allocate(16).fill((byte) -1).asSlice(8).asByteBuffer());
+            assertThat(memory.allocateLongs(1).getLong(0)).isZero();
+            retained.add(memory.allocateImmutable(new byte[] {-1}, 1));
             ManagementFactory.getMemoryMXBean().gc();
         }
 
         assertThat(memory.getSpilledBytes()).isLessThan(allocatedBytes / 5);
-        assertThat(slices).allMatch(slice -> slice.getLong(0) == -1);
+        assertThat(retained).allMatch(copy -> copy.readRange(0, 1).get() == -1);
     }
 
     @Test
     void interruptedThreadSpillsAndStaysInterrupted() {
+        byte[] bytes = createRandomBytes(200_000);
         Thread.currentThread().interrupt();
 
-        MemorySegment segment = new SpillableMemory(0, directory).allocate(200_000);
+        ByteBuffer copy = new SpillableMemory(0, directory)
+                .allocateImmutable(bytes, bytes.length)
+                .readRange(0, bytes.length);
 
         assertThat(Thread.interrupted()).isTrue();
-        assertThat(segment.toArray(ValueLayout.JAVA_LONG)).isEqualTo(new long[25_000]);
+        assertThat(copy).isEqualTo(ByteBuffer.wrap(bytes));
+    }
+
+    private byte[] createRandomBytes(int byteCount) {
+        byte[] bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        return bytes;
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.execution.memory;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SonmarException;
@@ -21,8 +22,8 @@ final class SpillFile implements AutoCloseable {
     private long sizeInBytes;
     private boolean isClosed;
 
-    /** The location of one batch. */
-    record Extent(long offset, int length) {}
+    /** The location of one batch, and its CRC-32C. */
+    record Extent(long offset, int length, int checksum) {}
 
     SpillFile(SpillSpace space, LongConsumer sizeListener) {
         this.space = space;
@@ -42,7 +43,7 @@ final class SpillFile implements AutoCloseable {
         checkOpen();
         sizeListener.accept(sizeInBytes + content.length);
         space.reserveBytes(content.length);
-        Extent extent = new Extent(sizeInBytes, content.length);
+        Extent extent = new Extent(sizeInBytes, content.length, Checksums.computeCrc32c(content, 0, content.length));
         sizeInBytes += content.length;
         try {
             file.seek(extent.offset());
@@ -63,6 +64,9 @@ final class SpillFile implements AutoCloseable {
         try {
             file.seek(extent.offset());
             file.readFully(bytes);
+            if (Checksums.computeCrc32c(bytes, 0, bytes.length) != extent.checksum()) {
+                throw new IOException("the batch at offset " + extent.offset() + " has a wrong checksum");
+            }
             return bytes;
         } catch (IOException e) {
             throw toException(e);

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ public final class Cubes {
 
     private final CubeContext context;
     private final DiskHistory diskHistory;
+    private final AtomicBoolean hasLostSegment = new AtomicBoolean();
     private final ConcurrentMap<TableKey, TableCubes> tables = new ConcurrentHashMap<>();
 
     /** Excludes the eviction of a table while a slice is being requested of it. */
@@ -98,7 +100,7 @@ public final class Cubes {
                             definition -> new Cube(
                                     definition,
                                     definition.findFirstDimension(request.liftedColumns()),
-                                    context.memory()));
+                                    context.memory().withLossListener(() -> hasLostSegment.set(true))));
             if (cube.isRejected()) {
                 return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
             }
@@ -153,9 +155,9 @@ public final class Cubes {
         tables.values().forEach(TableCubes::addLateRows);
     }
 
-    /** Frees idle slices, and rejects the largest cubes beyond {@code maxBytes}. Returns the remaining size. */
+    /** Frees idle slices, or all after the loss of a spilled one, and rejects the largest cubes beyond {@code maxBytes}. Returns the remaining size. */
     public long evictSlices(long maxBytes) {
-        long minUseNanos = System.nanoTime() - IDLE_TIMEOUT.toNanos();
+        long minUseNanos = System.nanoTime() - (hasLostSegment.getAndSet(false) ? 0 : IDLE_TIMEOUT.toNanos());
         evictionLock.writeLock().lock();
         try {
             tables.values().forEach(table -> table.getCubes().values().removeIf(cube -> cube.evictSlices(minUseNanos)));

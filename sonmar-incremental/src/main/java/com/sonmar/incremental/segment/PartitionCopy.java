@@ -48,8 +48,8 @@ public record PartitionCopy(
             List<ColumnCopy> columns,
             List<DirectoryCopy> directories) {
         static SegmentCopy of(Segment segment) {
-            byte[] data = new byte[segment.data().capacity()];
-            segment.data().get(0, data);
+            byte[] data = new byte[segment.data().getSize()];
+            segment.data().readRange(0, data.length).get(data);
             return new SegmentCopy(
                     segment.layout(),
                     segment.isRemoval(),

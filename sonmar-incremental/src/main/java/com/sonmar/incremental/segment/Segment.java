@@ -10,6 +10,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.PackedLongs;
 import com.sonmar.common.codec.StoredColumn;
+import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param weight as in {@link SegmentWriter#computeWeight}
  * @param maxTime inclusive
  * @param shards those of the rows, if the layout has {@link SegmentLayout#SHARD}; nobody changes the set
- * @param data little-endian
  * @param columns one for each column of {@code layout}
  */
 public record Segment(
@@ -38,7 +38,7 @@ public record Segment(
         long minTime,
         long maxTime,
         BitSet shards,
-        ByteBuffer data,
+        SpillableBytes data,
         List<SegmentColumn> columns,
         List<RunDirectory> directories) {
     private static final int OVERHEAD_BYTES_PER_COLUMN = 64;
@@ -91,11 +91,19 @@ public record Segment(
         SegmentColumn column = columns.get(columnIndex);
         return column.isPacked()
                 ? new PackedBlock(this, columnIndex, block)
-                : new StoredColumn(data, column.blockOffsets()[block], getBlockRowCount(block), column.summary());
+                : StoredColumn.openRange(
+                        data,
+                        column.blockOffsets()[block],
+                        column.blockOffsets()[block + 1],
+                        getBlockRowCount(block),
+                        column.summary());
     }
 
     PackedLongs openPackedBlock(int columnIndex, int block) {
-        return PackedLongs.openAt(data, columns.get(columnIndex).blockOffsets()[block], getBlockRowCount(block));
+        int[] offsets = columns.get(columnIndex).blockOffsets();
+        return data.findResidentBytes() instanceof ByteBuffer resident
+                ? PackedLongs.openAt(resident, offsets[block], getBlockRowCount(block))
+                : PackedLongs.openAt(data.readRange(offsets[block], offsets[block + 1]), 0, getBlockRowCount(block));
     }
 
     private record PackedBlock(Segment segment, int columnIndex, int block) implements EncodedColumn {
@@ -124,7 +132,7 @@ public record Segment(
     }
 
     private long getSizeInBytes() {
-        return data.capacity()
+        return data.getSize()
                 + (long) OVERHEAD_BYTES_PER_COLUMN * columns.size()
                 + directories.stream().mapToLong(RunDirectory::getSizeInBytes).sum();
     }

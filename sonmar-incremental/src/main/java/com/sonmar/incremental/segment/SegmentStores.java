@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -70,6 +71,7 @@ public final class SegmentStores implements AutoCloseable {
     private final PreparedScans preparedScans = new PreparedScans(HeapLimit.PREPARED_SCANS.getBytes());
     private final ConcurrentMap<Key, SegmentStore> stores = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final AtomicBoolean hasLostSegment = new AtomicBoolean();
     private volatile Set<Integer> ownedShards = Set.of();
     private long ownershipChangeNanos = System.nanoTime() - OWNERSHIP_PROPAGATION_DELAY.toNanos();
 
@@ -85,7 +87,7 @@ public final class SegmentStores implements AutoCloseable {
     }
 
     public SegmentStores(StoreContext context, Supplier<Positions> committedPositions) {
-        this.context = context;
+        this.context = context.withLossListener(() -> hasLostSegment.set(true));
         this.committedPositions = committedPositions;
         budget = new SegmentBudget(
                 (long) (MEMORY_FRACTION * context.memory().getBudgetBytes()),
@@ -195,8 +197,12 @@ public final class SegmentStores implements AutoCloseable {
                 + listPartitions(medium).mapToLong(Partition::getSizeInBytes).sum();
     }
 
-    /** Frees idle partitions, and those beyond the budget that were used longest ago. */
+    /** Frees idle partitions, and those beyond the budget that were used longest ago. Stores share segments, so all go after the loss of one. */
     public void evictPartitions() {
+        if (hasLostSegment.getAndSet(false)) {
+            LOGGER.warn("Dropped the cached rows of all tables, because a spill file has lost some");
+            stores.values().forEach(this::closeStore);
+        }
         preparedScans.expireScans();
         context.scheduler().getIndexes().evictIndexes();
         evictPartitions(SCARCE_COLUMN_TIMEOUT);

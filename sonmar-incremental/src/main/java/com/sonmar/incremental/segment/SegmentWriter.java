@@ -10,12 +10,12 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -159,15 +159,12 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     }
 
     /** Returns a {@link Segment#data} with the first {@code byteCount} of {@code bytes}. */
-    ByteBuffer storeBytes(byte[] bytes, int byteCount) {
-        ByteBuffer data;
+    SpillableBytes storeBytes(byte[] bytes, int byteCount) {
         if (medium == Medium.DISK && byteCount >= MIN_FILE_BYTES) {
-            data = memory.allocateInFile(bytes, byteCount).asByteBuffer();
-        } else {
-            data = byteCount < MIN_OFF_HEAP_BYTES
-                    ? ByteBuffer.wrap(Arrays.copyOf(bytes, byteCount))
-                    : memory.allocateImmutable(bytes, byteCount).asByteBuffer();
+            return memory.allocateInFile(bytes, byteCount);
         }
-        return data.order(ByteOrder.LITTLE_ENDIAN);
+        return byteCount < MIN_OFF_HEAP_BYTES
+                ? new SpillableBytes(ByteBuffer.wrap(Arrays.copyOf(bytes, byteCount)))
+                : memory.allocateImmutable(bytes, byteCount);
     }
 }

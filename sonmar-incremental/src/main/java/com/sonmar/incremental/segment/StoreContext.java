@@ -14,4 +14,18 @@ public record StoreContext(
         RowScheduler scheduler,
         PartitionPeers peers,
         long maxPreloadedRowCount,
-        long maxDiskBytes) {}
+        long maxDiskBytes) {
+
+    /** See {@link SpillableMemory#withLossListener}. */
+    public StoreContext withLossListener(Runnable listener) {
+        return new StoreContext(
+                snapshots,
+                splits,
+                changes,
+                memory.withLossListener(listener),
+                scheduler,
+                peers,
+                maxPreloadedRowCount,
+                maxDiskBytes);
+    }
+}

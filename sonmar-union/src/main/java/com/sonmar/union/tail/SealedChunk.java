@@ -9,6 +9,7 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
+import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -16,7 +17,6 @@ import com.sonmar.keyed.KeyBloomFilter;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,7 @@ final class SealedChunk implements TailChunk {
     private static final int SIZE_OFFSET = START_OFFSET + Integer.BYTES;
     private static final int DIRECTORY_ENTRY_BYTES = SIZE_OFFSET + Long.BYTES;
 
-    /** It keeps the off-heap segment reachable. */
-    private final ByteBuffer data;
+    private final SpillableBytes data;
 
     private final int columnCount;
     private final LongSummary positions;
@@ -66,11 +65,9 @@ final class SealedChunk implements TailChunk {
                 : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn), memory);
         bucketCount = chunk.startOffsets().size();
         data = ByteSink.borrowSink(2 * rowCount * columns.size(), sink -> {
-                    writeColumns(chunk, table, summaries, sink);
-                    return memory.allocateImmutable(sink.reserve(0).array(), sink.size());
-                })
-                .asByteBuffer()
-                .order(ByteOrder.LITTLE_ENDIAN);
+            writeColumns(chunk, table, summaries, sink);
+            return memory.allocateImmutable(sink.reserve(0).array(), sink.size());
+        });
     }
 
     private static void writeColumns(
@@ -111,12 +108,18 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public EncodedColumn getColumn(int storedColumn) {
-        return new StoredColumn(data, getColumnOffset(storedColumn), rowCount, getSummary(storedColumn));
+        ByteBuffer directory = readDirectory();
+        return StoredColumn.openRange(
+                data,
+                getColumnOffset(directory, storedColumn),
+                storedColumn + 1 == columnCount ? data.getSize() : getColumnOffset(directory, storedColumn + 1),
+                rowCount,
+                LongSummary.readFrom(directory, storedColumn * DIRECTORY_ENTRY_BYTES));
     }
 
     @Override
     public long getFlatSizeInBytes(int storedColumn) {
-        return data.getLong(storedColumn * DIRECTORY_ENTRY_BYTES + SIZE_OFFSET);
+        return readDirectory().getLong(storedColumn * DIRECTORY_ENTRY_BYTES + SIZE_OFFSET);
     }
 
     @Override
@@ -126,9 +129,13 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long[] readStartOffsets() {
-        return ((LongVector)
-                        new StoredColumn(data, columnCount * DIRECTORY_ENTRY_BYTES, bucketCount, LongSummary.UNKNOWN)
-                                .decodeRows(null, bucketCount, ArrayPool.createAllocating()))
+        return ((LongVector) StoredColumn.openRange(
+                                data,
+                                columnCount * DIRECTORY_ENTRY_BYTES,
+                                getColumnOffset(readDirectory(), 0),
+                                bucketCount,
+                                LongSummary.UNKNOWN)
+                        .decodeRows(null, bucketCount, ArrayPool.createAllocating()))
                 .values();
     }
 
@@ -156,11 +163,14 @@ final class SealedChunk implements TailChunk {
     /** Loads each column's header, and the byte at which evenly packed values would have {@code row}. */
     @Override
     public void prefetchRow(int row) {
+        if (!(data.findResidentBytes() instanceof ByteBuffer bytes)) {
+            return;
+        }
         int sum = 0;
-        int end = data.limit();
+        int end = bytes.limit();
         for (int column = columnCount - 1; column >= 0; column--) {
-            int start = getColumnOffset(column);
-            sum += data.get(start) + data.get(start + (int) ((long) (end - start) * row / rowCount));
+            int start = getColumnOffset(bytes, column);
+            sum += bytes.get(start) + bytes.get(start + (int) ((long) (end - start) * row / rowCount));
             end = start;
         }
         prefetchedSum = sum;
@@ -171,14 +181,20 @@ final class SealedChunk implements TailChunk {
         return keyFilter == null || keyFilter.mayContainAny(keys);
     }
 
-    private int getColumnOffset(int storedColumn) {
-        return data.getInt(storedColumn * DIRECTORY_ENTRY_BYTES + START_OFFSET);
+    private ByteBuffer readDirectory() {
+        return data.findResidentBytes() instanceof ByteBuffer bytes
+                ? bytes
+                : data.readRange(0, columnCount * DIRECTORY_ENTRY_BYTES);
+    }
+
+    private static int getColumnOffset(ByteBuffer directory, int storedColumn) {
+        return directory.getInt(storedColumn * DIRECTORY_ENTRY_BYTES + START_OFFSET);
     }
 
     /** Pruning by time reads no page of a spilled chunk. */
     private LongSummary getSummary(int storedColumn) {
         return timeColumn >= 0 && storedColumn == FIRST_TABLE_COLUMN + timeColumn
                 ? timeRange
-                : LongSummary.readFrom(data, storedColumn * DIRECTORY_ENTRY_BYTES);
+                : LongSummary.readFrom(readDirectory(), storedColumn * DIRECTORY_ENTRY_BYTES);
     }
 }

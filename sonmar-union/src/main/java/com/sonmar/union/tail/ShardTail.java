@@ -37,6 +37,7 @@ public final class ShardTail {
     /** Null after a failure in the middle of an entry. */
     private volatile @Nullable TailWriter writer;
 
+    private final AtomicBoolean hasLostBytes = new AtomicBoolean();
     private volatile TailView published;
     private volatile long openBytes;
     private volatile boolean isSealRequested;
@@ -60,7 +61,9 @@ public final class ShardTail {
                         shard, bucket -> bucket < table.bucketCount(), bucket -> bucket + shardCount)
                 .mapToLong(bucket -> startOffsets[bucket])
                 .toArray();
-        writer = new TailWriter(table, shardCount, shardOffsets, memory);
+        // A listener that referenced this tail would keep it alive for each open view.
+        AtomicBoolean lossFlag = hasLostBytes;
+        writer = new TailWriter(table, shardCount, shardOffsets, memory.withLossListener(() -> lossFlag.set(true)));
         published = new TailView(
                 table, log.getShardCount(), new LogRange(shard, startPosition, startPosition), List.of(), null);
     }
@@ -70,9 +73,9 @@ public final class ShardTail {
         return published;
     }
 
-    /** Returns whether the tail can still grow. */
+    /** Returns whether the tail can still grow, and no read of its spill files has failed. */
     public boolean isUsable() {
-        return writer != null;
+        return writer != null && !hasLostBytes.get();
     }
 
     /** Reads up to the committed position {@code endPosition}, and possibly further. */

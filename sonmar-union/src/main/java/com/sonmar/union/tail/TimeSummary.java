@@ -4,10 +4,9 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.LongBounds;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -24,22 +23,21 @@ final class TimeSummary {
     private static final int TRIMMED_COUNT = SAMPLE_SIZE / 4;
 
     private static final int MAX_OUTLIER_COUNT = TailChunk.CAPACITY / 8;
-    private static final int OUTLIER_BYTES = Long.BYTES + Integer.BYTES;
 
     private final LongSummary inliers;
     private final long minOutlierTime;
     private final long maxOutlierTime;
 
     /** The time and the row of each outlier, in order of time. */
-    private final MemorySegment outliers;
+    private final SpillableLongs outliers;
 
     private TimeSummary(LongSummary inliers, int[] outlierRows, long[] times, SpillableMemory memory) {
         this.inliers = inliers;
         Ints.asList(outlierRows).sort(Comparator.comparingLong(row -> times[row]));
-        outliers = memory.allocate((long) OUTLIER_BYTES * outlierRows.length);
+        outliers = memory.allocateLongs(2L * outlierRows.length);
         for (int index = 0; index < outlierRows.length; index++) {
-            outliers.set(ValueLayout.JAVA_LONG_UNALIGNED, (long) OUTLIER_BYTES * index, times[outlierRows[index]]);
-            outliers.set(ValueLayout.JAVA_INT, (long) OUTLIER_BYTES * index + Long.BYTES, outlierRows[index]);
+            outliers.setLong(2L * index, times[outlierRows[index]]);
+            outliers.setLong(2L * index + 1, outlierRows[index]);
         }
         minOutlierTime = times[outlierRows[0]];
         maxOutlierTime = times[outlierRows[outlierRows.length - 1]];
@@ -87,7 +85,7 @@ final class TimeSummary {
             return new int[0];
         }
         IntStream.Builder rows = IntStream.builder();
-        collectRows(bounds, 0, (int) outliers.byteSize() / OUTLIER_BYTES - 1, rows);
+        collectRows(bounds, 0, (int) outliers.getLength() / 2 - 1, rows);
         int[] ascendingRows = rows.build().toArray();
         Arrays.sort(ascendingRows);
         return ascendingRows;
@@ -98,7 +96,7 @@ final class TimeSummary {
             return;
         }
         if (firstIndex == lastIndex) {
-            rows.add(outliers.get(ValueLayout.JAVA_INT, (long) OUTLIER_BYTES * firstIndex + Long.BYTES));
+            rows.add((int) outliers.getLong(2L * firstIndex + 1));
         } else {
             int middleIndex = (firstIndex + lastIndex) >>> 1;
             collectRows(bounds, firstIndex, middleIndex, rows);
@@ -107,6 +105,6 @@ final class TimeSummary {
     }
 
     private long getOutlierTime(int index) {
-        return outliers.get(ValueLayout.JAVA_LONG_UNALIGNED, (long) OUTLIER_BYTES * index);
+        return outliers.getLong(2L * index);
     }
 }
