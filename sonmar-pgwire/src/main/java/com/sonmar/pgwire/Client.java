@@ -1,5 +1,6 @@
 package com.sonmar.pgwire;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.format.CopyOptions;
 import java.io.InputStream;
@@ -26,6 +27,9 @@ public interface Client {
 
     /** Refuses {@code feature}, which changes the session, if the session ends with the current statement. */
     default void checkKeepsSession(String feature) {}
+
+    /** Ends the session with {@code error} once the current statement has failed. */
+    default void endSession(SonmarException error) {}
 
     enum Severity {
         NOTICE,

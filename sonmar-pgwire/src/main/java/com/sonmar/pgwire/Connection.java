@@ -203,6 +203,11 @@ final class Connection implements Client {
     }
 
     @Override
+    public void endSession(SonmarException error) {
+        terminationError = error;
+    }
+
+    @Override
     public int getProcessId() {
         return key.processId();
     }

@@ -95,6 +95,11 @@ final class RecordingLookup implements TableLookup {
     }
 
     @Override
+    public Optional<TableDefinition> findLatestTable(long id) {
+        return recordRequest(tables -> tables.findLatestTable(id));
+    }
+
+    @Override
     public Optional<View> findView(String name) {
         Optional<View> view = recordRequest(tables -> tables.findView(name));
         view.ifPresent(found -> addSource(name, found.id(), found.columns()));
@@ -136,7 +141,6 @@ final class RecordingLookup implements TableLookup {
     }
 
     private void addSource(String name, long relationId, List<Column> columns) {
-        sourcesByName.put(
-                name, new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name))));
+        sourcesByName.put(name, Source.create(relationId, columns));
     }
 }

@@ -24,7 +24,11 @@ public final class Views {
     public static View defineView(
             String name, List<String> columnNames, String sql, @Nullable String timeZone, TableLookup tables) {
         RecordingLookup lookup = new RecordingLookup(tables);
-        List<BoundStatement.OutputColumn> outputs = planQuery(sql, lookup).columns();
+        List<Column> columns = toColumns(planQuery(sql, lookup).columns(), columnNames);
+        return new View(0, name, sql, columns, lookup.getSources(), timeZone, null);
+    }
+
+    private static List<Column> toColumns(List<BoundStatement.OutputColumn> outputs, List<String> columnNames) {
         if (columnNames.size() > outputs.size()) {
             throw SqlState.SYNTAX_ERROR.toException("CREATE VIEW specifies more column names than columns");
         }
@@ -41,22 +45,17 @@ public final class Views {
                     TypeOids.isCatalogString(output.type()) ? DataType.TEXT : output.type(),
                     true));
         }
-        return new View(0, name, sql, columns, lookup.getSources(), timeZone, null);
+        return columns;
     }
 
     /** Returns a plan that scans the columns on which a view depends. As in PostgreSQL, a whole row depends on none. */
     public static PlanNode planView(View view, TableLookup tables) {
-        return StatementBinder.planWithoutWholeRows(SqlParser.parseViewQuery(formatTableQuery(view)), tables);
+        return StatementBinder.bindView(view, tables, true).plan();
     }
 
     /** Returns the columns that a query of {@code view} has. An earlier release may have stored other types for them. */
     public static List<Column> deriveColumns(View view, TableLookup tables) {
-        return defineView(view.name(), List.of(), formatTableQuery(view), null, tables)
-                .columns();
-    }
-
-    private static String formatTableQuery(View view) {
-        return "TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"";
+        return toColumns(StatementBinder.bindView(view, tables, false).columns(), List.of());
     }
 
     private static BoundStatement.Query planQuery(String sql, TableLookup tables) {

@@ -127,7 +127,11 @@ public sealed interface CatalogObject {
     }
 
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
-    record Source(long relationId, Map<Integer, String> columnNames) {}
+    record Source(long relationId, Map<Integer, String> columnNames) {
+        public static Source create(long relationId, List<Column> columns) {
+            return new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name)));
+        }
+    }
 
     /** The comments of a table or view, by column ID; {@link #RELATION} is the key of its own comment. */
     record Comments(long relationId, Map<Integer, String> texts) implements CatalogObject {
@@ -145,7 +149,7 @@ public sealed interface CatalogObject {
 
     /**
      * The owner, options and row policies of a table or view. A relation without this object belongs to the built-in user. That of a table
-     * with row security outlasts the table, since older cuts still read it.
+     * with row security outlasts the table while a grant does, since older cuts still read it; its {@code ownerId} then has no effect.
      */
     record RelationAccess(long relationId, long ownerId, Set<AccessOption> options, List<RowPolicy> policies)
             implements CatalogObject {

@@ -116,5 +116,21 @@ final class CatalogDraft {
                 || catalog.findView(relationId).isPresent()) {
             applyEdit(CatalogEdit.forRemoval(relationId));
         }
+        if (access.options().contains(AccessOption.ROW_SECURITY)) {
+            removeUnusedAccesses();
+        }
+    }
+
+    /** The policies of a dropped table restrict only its grantees, and it cannot get a new one. */
+    private void removeUnusedAccesses() {
+        for (RelationAccess access : catalog.listStoredAccesses()) {
+            long id = access.relationId();
+            if (catalog.findRelationName(id).isEmpty()
+                    && catalog.getAccounts().stream()
+                            .noneMatch(account -> account.grants().containsKey(id)
+                                    || account.columnGrants().containsKey(id))) {
+                applyEdit(CatalogEdit.forRemoval(access.id()));
+            }
+        }
     }
 }

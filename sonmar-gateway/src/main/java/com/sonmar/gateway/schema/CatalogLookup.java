@@ -63,6 +63,13 @@ public record CatalogLookup(
     }
 
     @Override
+    public Optional<TableDefinition> findLatestTable(long id) {
+        return (reader == null ? catalog : reader.permissions().catalog())
+                .findTable(id)
+                .map(TableEntry::definition);
+    }
+
+    @Override
     public Optional<View> findView(String name) {
         return catalog.findView(name);
     }

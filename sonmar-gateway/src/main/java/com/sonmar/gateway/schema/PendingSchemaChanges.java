@@ -66,6 +66,7 @@ public final class PendingSchemaChanges {
     private record Step(
             SchemaChange change,
             Author author,
+            Placements placements,
             List<TableRead> changedTables,
             @Nullable TruncateBoundary boundary) {}
 
@@ -85,6 +86,12 @@ public final class PendingSchemaChanges {
 
     public int getStepCount() {
         return steps.size();
+    }
+
+    public boolean createsTemporaryRelation() {
+        return steps.stream()
+                .anyMatch(step -> TemporaryRelations.isCreatedBy(
+                        step.change(), step.author().searchPath()));
     }
 
     /** Returns the catalog of {@code cut} as the transaction sees it. */
@@ -109,7 +116,8 @@ public final class PendingSchemaChanges {
                         : 0)
                 .reduce(Math.max(base.getVersion(), nextTableId), Math::max);
         CatalogDraft draft = CatalogDraft.createPreview(base.withEdits(version, version, List.of()), systemTables);
-        steps.forEach(step -> applyChange(step.change(), step.author(), draft, cut.getCut()::positions, _ -> {}));
+        steps.forEach(step ->
+                applyChange(step.change(), step.author(), step.placements(), draft, cut.getCut()::positions, _ -> {}));
         return draft.getCatalog();
     }
 
@@ -130,7 +138,7 @@ public final class PendingSchemaChanges {
             previous = replaySteps(cut, table.id());
         }
         CatalogDraft draft = CatalogDraft.createPreview(previous, systemTables);
-        applyChange(change, author, draft, cut.getCut()::positions, notices);
+        applyChange(change, author, Placements.NONE, draft, cut.getCut()::positions, notices);
         List<Long> editedIds =
                 draft.getEdits().stream().map(CatalogEdit::id).distinct().toList();
         boolean isTruncate = change instanceof SchemaChange.RunCommand(SchemaCommand.Truncate _);
@@ -151,8 +159,13 @@ public final class PendingSchemaChanges {
                 .flatMap(id -> TableRead.findTable(cut, id).stream())
                 .toList();
         if (!editedIds.isEmpty()) {
+            Placements placements = Placements.create(cut.getCatalog(), previous, draft.getCatalog(), draft.getEdits());
             steps.add(new Step(
-                    change, author, changedTables, isTruncate && !isLast ? createBoundary(changedTables) : null));
+                    change,
+                    author,
+                    placements,
+                    changedTables,
+                    isTruncate && !isLast ? createBoundary(changedTables) : null));
             preview = change instanceof SchemaChange.CreateTable
                     ? null
                     : new Preview(cut.getCatalog(), draft.getCatalog());
@@ -357,7 +370,8 @@ public final class PendingSchemaChanges {
         CatalogDraft draft = new CatalogDraft(latest, systemTables);
         removalGuard.findUsedBoundary().ifPresent(draft::setBoundary);
         Supplier<List<Long>> endPositions = Suppliers.memoize(this::readEndPositions);
-        steps.forEach(step -> applyChange(step.change(), step.author(), draft, endPositions, _ -> {}));
+        steps.forEach(
+                step -> applyChange(step.change(), step.author(), step.placements(), draft, endPositions, _ -> {}));
         for (TableEntry table : latest.getTables()) {
             if (StagingNames.isStagingName(table.definition().name())) {
                 draft.dropRelation(table.definition().id());
@@ -370,6 +384,7 @@ public final class PendingSchemaChanges {
     private void applyChange(
             SchemaChange change,
             Author author,
+            Placements placements,
             CatalogDraft draft,
             Supplier<List<Long>> endPositions,
             Consumer<String> notices) {
@@ -392,6 +407,7 @@ public final class PendingSchemaChanges {
         }
         List<CatalogEdit> edits =
                 List.copyOf(draft.getEdits().subList(editCount, draft.getEdits().size()));
+        placements.checkEdits(permissions.catalog(), draft.getCatalog(), edits);
         new SchemaPrivileges(permissions).checkEdits(change, edits);
         Set<Long> editedIds = edits.stream().map(CatalogEdit::id).collect(Collectors.toSet());
         PolicyDependencies.checkPolicies(draft.getLookup(), editedIds);

@@ -68,18 +68,25 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
             String schema = resolveSchemaName(written);
             if (catalog.findSchema(schema).isPresent()) {
                 String storedName = new RelationName(schema, name.name()).toStoredName();
-                if (catalog.hasRelation(storedName)) {
+                if (!catalog.getSchemaOf(storedName).name().equals(schema)) {
+                    // The name has a period, and would be that of a relation in another schema.
+                    storedName = toUnusedName(new RelationName(schema, name.name()), catalog);
+                } else if (catalog.hasRelation(storedName)) {
                     return storedName;
                 }
                 missingName = missingName == null ? storedName : missingName;
             }
         }
-        if (missingName != null) {
-            return missingName;
-        }
-        // No schema has this name, but a relation of public may be called so.
-        String qualifiedName = Objects.requireNonNullElse(name.schema(), "pg_catalog") + "." + name.name();
-        return catalog.hasRelation(qualifiedName) ? name.encode() + '\0' : qualifiedName;
+        return missingName != null
+                ? missingName
+                : toUnusedName(
+                        new RelationName(Objects.requireNonNullElse(name.schema(), "pg_catalog"), name.name()),
+                        catalog);
+    }
+
+    /** Returns {@code name} for a message, unless a relation of public is called so. */
+    private static String toUnusedName(RelationName name, Catalog catalog) {
+        return catalog.hasRelation(name.toString()) ? name.encode() : name.toString();
     }
 
     /** Returns the stored name that a new relation {@code name} gets. */
@@ -99,6 +106,9 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
                         || Schema.isTemporaryRelation(storedName))) {
             throw SqlState.INVALID_NAME.toException(
                     "the name \"%s\" in schema public cannot start with a schema's name and a period", storedName);
+        }
+        if (StagingNames.isHiddenName(storedName)) {
+            throw SqlState.RESERVED_NAME.toException("relation name \"%s\" is reserved", storedName);
         }
         return storedName;
     }

@@ -40,7 +40,9 @@ final class SummaryDeclarations {
     static DeclaredSummary deriveSummary(View view, CatalogLookup lookup) {
         PlanNode.Aggregate aggregate = findAggregate(Views.planView(view, lookup));
         TableDefinition table = aggregate == null ? null : findScannedTable(aggregate.input());
-        if (aggregate == null || table == null || view.sources().size() != 1 || !view.dependsOn(table.id())) {
+        if (aggregate == null
+                || table == null
+                || !view.sources().values().stream().allMatch(source -> source.relationId() == table.id())) {
             throw createError(view, "its query must aggregate one table, with no join, subquery or other view");
         }
         if (!TimeColumn.hasMicroseconds(table)) {

@@ -2,6 +2,7 @@ package com.sonmar.gateway.security;
 
 import com.google.common.collect.Streams;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
 import com.sonmar.gateway.system.SystemTable;
@@ -18,7 +19,7 @@ import java.util.Set;
 /** The system tables of users and grants. Like PostgreSQL's, every user can read them, and they hold no verifier. */
 public final class AccountTables {
 
-    private record GrantRow(String userName, String tableName, Privilege privilege, boolean isTableDropped) {}
+    private record GrantRow(String userName, String tableName, String privilege, boolean isTableDropped) {}
 
     private AccountTables() {}
 
@@ -34,13 +35,13 @@ public final class AccountTables {
     }
 
     private static List<GrantRow> listGrants(Catalog catalog, CatalogStore catalogStore) {
+        List<TableDefinition> droppedTables = DroppedTables.listGrantedTables(catalog, catalogStore);
         List<Map.Entry<Long, String>> relations = Streams.concat(
                         catalog.getTables().stream()
                                 .map(TableEntry::definition)
                                 .map(table -> Map.entry(table.id(), table.name())),
                         catalog.getViews().stream().map(view -> Map.entry(view.id(), view.name())),
-                        DroppedTables.listGrantedTables(catalog, catalogStore).stream()
-                                .map(table -> Map.entry(table.id(), table.name())))
+                        droppedTables.stream().map(table -> Map.entry(table.id(), table.name())))
                 .toList();
         Set<GrantRow> rows = new LinkedHashSet<>();
         for (Account account : catalog.getAccounts()) {
@@ -50,8 +51,16 @@ public final class AccountTables {
                         .forEach(privilege -> rows.add(new GrantRow(
                                 account.name(),
                                 relation.getValue(),
-                                privilege,
+                                privilege.name(),
                                 catalog.findRelationName(relation.getKey()).isEmpty())));
+            }
+            // No other catalog has the column grants on a dropped table.
+            for (TableDefinition table : droppedTables) {
+                Set<Integer> columnIds = account.columnGrants().getOrDefault(table.id(), Set.of());
+                table.columns().stream()
+                        .filter(column -> columnIds.contains(column.id()))
+                        .forEach(column -> rows.add(
+                                new GrantRow(account.name(), table.name(), "READ (" + column.name() + ")", true)));
             }
         }
         return List.copyOf(rows);

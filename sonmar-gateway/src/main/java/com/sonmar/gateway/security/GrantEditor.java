@@ -1,5 +1,6 @@
 package com.sonmar.gateway.security;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.Schema;
@@ -22,7 +23,7 @@ import java.util.stream.Collectors;
 
 /** Checks and applies GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. */
 record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
-    /** A grantee with more grants on dropped relations has those removed that no cut needs, when it gets a default grant. */
+    /** A grantee with more grants on dropped relations has those removed that no cut needs, when it gets a grant. */
     private static final int MAX_STALE_GRANT_COUNT = 100;
 
     void applyStatement(ChangeGrants change) {
@@ -71,13 +72,14 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
     /** A model that is rebuilt every hour would otherwise grow its grantees without bound. */
     private void removeStaleGrants(AccountDraft grantee) {
         Catalog catalog = draft.getCatalog();
-        Set<Long> staleIds = new HashSet<>(grantee.grants.keySet());
+        Set<Long> staleIds = new HashSet<>(Sets.union(grantee.grants.keySet(), grantee.columnGrants.keySet()));
         staleIds.removeIf(
                 id -> id == Schema.DATABASE_ID || catalog.findRelationName(id).isPresent());
         catalog.getSchemas().forEach(schema -> staleIds.remove(schema.id()));
         if (staleIds.size() > MAX_STALE_GRANT_COUNT) {
             DroppedTables.listGrantedTables(catalog, catalogStore).forEach(table -> staleIds.remove(table.id()));
             grantee.grants.keySet().removeAll(staleIds);
+            grantee.columnGrants.keySet().removeAll(staleIds);
         }
     }
 
@@ -89,6 +91,9 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                 : DroppedTables.listGrantedTables(catalog, catalogStore).stream()
                         .filter(table -> isInScope.test(table.name()))
                         .toList();
+        if (change.isGrant()) {
+            change.roleNames().forEach(roleName -> removeStaleGrants(draft.editGrantee(roleName)));
+        }
         for (String name : names) {
             if (catalog.hasRelation(name)
                     || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {

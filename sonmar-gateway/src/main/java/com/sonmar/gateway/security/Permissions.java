@@ -63,8 +63,12 @@ public record Permissions(User user, Catalog catalog) {
         return role.superuser() || getRoles().collectInheritedRoles(role).containsKey(roleId);
     }
 
+    /** Ownership ends with the relation, although its policies may not. */
     public boolean ownsRelation(long relationId) {
-        return hasRightsOf(catalog.getAccess(relationId).ownerId());
+        return hasRightsOf(
+                catalog.findRelationName(relationId).isPresent()
+                        ? catalog.getAccess(relationId).ownerId()
+                        : Account.ADMIN_ID);
     }
 
     public boolean hasPrivilege(long relationId, Privilege privilege) {
@@ -104,7 +108,7 @@ public record Permissions(User user, Catalog catalog) {
         if (!access.options().contains(AccessOption.ROW_SECURITY)
                 || isSuperuser()
                 || getCurrentRole().hasFlag(RoleFlag.BYPASSRLS)
-                || (!access.options().contains(AccessOption.FORCE_ROW_SECURITY) && hasRightsOf(access.ownerId()))) {
+                || (!access.options().contains(AccessOption.FORCE_ROW_SECURITY) && ownsRelation(tableId))) {
             return null;
         }
         Set<Long> roleIds = getRoles().collectInheritedRoles(getCurrentRole()).keySet();

@@ -78,7 +78,7 @@ public final class GatewaySession implements Session {
         temporarySchema = services.temporarySchemas().new Handle();
         audit = new SessionAudit(
                 services.auditLog(), this::getUser, () -> getClient().getLoggedProcessId());
-        transaction = new Transaction(services, variables, cuts, audit);
+        transaction = new Transaction(services, variables, cuts, audit, temporarySchema);
     }
 
     /** Runs and commits one DDL statement as the built-in user. */
@@ -385,7 +385,15 @@ public final class GatewaySession implements Session {
         return getSearchPath(getPermissions());
     }
 
+    /** It ends a session that has lost its temporary relations, whose names would now denote permanent ones. */
     SearchPath getSearchPath(Permissions permissions) {
+        if (temporarySchema.isLost(services.catalogStore())) {
+            SonmarException error = SqlState.ADMIN_SHUTDOWN.toException(
+                    "terminating connection because its temporary schema %s has been dropped, by a superuser or while this gateway was unreachable",
+                    temporarySchema.getName());
+            client.endSession(error);
+            throw error;
+        }
         return SearchPath.parseValue(
                 variables.getValue(SessionVariable.SEARCH_PATH), temporarySchema.getName(), permissions);
     }

@@ -19,17 +19,14 @@ import com.sonmar.sql.statement.ReadAccess;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Evaluates the subqueries of row policies. They always read the newest rows, so an old cut gives no role the access that it had then. */
 record PolicySubqueries(GatewaySession session) {
-    /** Returns the only value of {@code plan}. {@code freshCut} is the statement's cut, or null if that may be old. */
-    Value evaluatePlan(PlanNode plan, @Nullable PinnedCut freshCut) {
-        PinnedCut cut = freshCut != null ? freshCut : session.getCuts().getSharedCut();
+    /** Returns the only value of {@code plan} at the cut of {@code fresh}. */
+    Value evaluatePlan(PlanNode plan, StatementContext fresh) {
+        PinnedCut cut = fresh.cut();
         Transaction transaction = session.getTransaction();
-        PlanNode current = freshCut != null
-                ? plan
-                : updateScans(plan, transaction.getSchemaChanges().getCatalog(cut));
+        PlanNode current = updateScans(plan, fresh.catalog());
         Optional<PlanNode> overlaid = transaction.overlayChanges(current, cut);
         QueryOptions options = new QueryOptions(
                 session.getUser().name(),
@@ -57,12 +54,22 @@ record PolicySubqueries(GatewaySession session) {
         }
     }
 
+    /** The plan has the latest tables, which concurrent DDL may have altered since {@code catalog}. */
     private static PlanNode updateScans(PlanNode plan, Catalog catalog) {
         if (!(plan instanceof PlanNode.Scan(TableDefinition table, List<Integer> columns))) {
             return Plans.rewriteInputs(plan, input -> updateScans(input, catalog));
         }
         TableDefinition current = catalog.getTable(table.id()).definition();
+        if (current.equals(table)) {
+            return plan;
+        }
         List<Integer> currentIds = Lists.transform(current.columns(), Column::id);
+        if (columns.stream()
+                .anyMatch(index -> index >= 0
+                        && !currentIds.contains(table.columns().get(index).id()))) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "table \"%s\", which a row policy reads, was altered by a concurrent transaction", table.name());
+        }
         PlanNode scan = new PlanNode.Scan(
                 current,
                 columns.stream()

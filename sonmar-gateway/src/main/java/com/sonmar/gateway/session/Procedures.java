@@ -115,11 +115,12 @@ record Procedures(GatewaySession session) {
     /** {@code name} is not quoted, and may start with a schema. */
     private TableEntry getTable(Catalog catalog, String name) {
         int end = name.indexOf('.');
-        RelationName qualified = new RelationName(end < 0 ? null : name.substring(0, end), name.substring(end + 1));
-        return catalog.getTable(
-                end >= 0 && catalog.hasRelation(name)
-                        ? name
-                        : session.getSearchPath().resolveName(qualified, catalog));
+        RelationName qualified = end < 0
+                ? new RelationName(null, name)
+                : catalog.hasRelation(name)
+                        ? catalog.splitName(name)
+                        : new RelationName(name.substring(0, end), name.substring(end + 1));
+        return catalog.getTable(session.getSearchPath().resolveName(qualified, catalog));
     }
 
     private String evaluateName(BoundStatement.Call call, List<Value> values) {

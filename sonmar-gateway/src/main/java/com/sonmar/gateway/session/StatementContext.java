@@ -41,8 +41,9 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                         case SessionValue.UserName _ -> Value.ofText(getUser().getCurrentName());
                         case SessionValue.SessionUserName _ ->
                             Value.ofText(getUser().name());
-                        case SessionValue.PolicySubquery(PlanNode plan, long _) ->
-                            new PolicySubqueries(session).evaluatePlan(bindPlan(plan, values), isFresh ? cut : null);
+                        case SessionValue.PolicySubquery(PlanNode plan, long _) -> evaluatePolicySubquery(plan, values);
+                        case SessionValue.PolicyCatalogMap(CatalogMap map) ->
+                            session.getServices().postgresCatalog().readMap(map, toFreshContext());
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());
@@ -53,6 +54,16 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                     });
         }
         return values;
+    }
+
+    private Value evaluatePolicySubquery(PlanNode plan, List<Value> values) {
+        StatementContext fresh = toFreshContext();
+        return new PolicySubqueries(session).evaluatePlan(fresh.bindPlan(plan, values), fresh);
+    }
+
+    /** Returns the context in which a policy reads tables and catalogs. */
+    private StatementContext toFreshContext() {
+        return isFresh ? this : createInTransaction(session, session.getCuts().getSharedCut());
     }
 
     /** Returns {@code plan} with {@code values} for its parameters and rows for its system tables. */

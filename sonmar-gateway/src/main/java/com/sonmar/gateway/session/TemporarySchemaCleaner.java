@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
@@ -65,14 +66,16 @@ public final class TemporarySchemaCleaner implements AutoCloseable {
                             .filter(Schema::isTemporary)
                             .map(Schema::name)
                             .toList();
-                    pendingNames.addAll(findOrphans(names, listLivePrefixes(), absenceStartNanos, System.nanoTime()));
                     pendingNames.retainAll(names);
-                    for (String name : pendingNames) {
+                    // An orphan is not pending, since its gateway may return before the next attempt.
+                    for (String name : Iterables.concat(
+                            pendingNames,
+                            findOrphans(names, listLivePrefixes(), absenceStartNanos, System.nanoTime()))) {
                         GatewaySession.executeAsAdmin(services, "DROP SCHEMA IF EXISTS " + name + " CASCADE");
                     }
                     pendingNames.clear();
                 } catch (RuntimeException e) {
-                    LOGGER.warn("Cannot drop the temporary schemas {}: {}", pendingNames, e.toString());
+                    LOGGER.warn("Cannot drop a temporary schema: {}", e.toString());
                 }
             }
         } catch (InterruptedException e) {

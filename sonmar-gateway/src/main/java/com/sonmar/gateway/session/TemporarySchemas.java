@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.google.common.collect.Queues;
 import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.metadata.CatalogStore;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -38,6 +39,7 @@ public final class TemporarySchemas {
     final class Handle {
         private @Nullable String name;
         private boolean isUsed;
+        private boolean isCommitted;
 
         String getName() {
             if (name == null) {
@@ -51,12 +53,30 @@ public final class TemporarySchemas {
             isUsed = true;
         }
 
+        void markCommitted() {
+            isCommitted = true;
+        }
+
+        /** Returns whether another session has dropped the schema. Call it after the cut of a statement that resolves a name. */
+        boolean isLost(CatalogStore store) {
+            if (!isUsed) {
+                return false;
+            }
+            boolean exists = store.getCached().findSchema(getName()).isPresent();
+            // A commit with an unknown outcome may have created it.
+            isCommitted |= exists;
+            return isCommitted
+                    && !exists
+                    && store.readLatest().findSchema(getName()).isEmpty();
+        }
+
         /** Gives the schema up. The session's later temporary relations get another one. */
         void releaseSchema() {
             if (isUsed) {
                 releasedNames.add(getName());
                 name = null;
                 isUsed = false;
+                isCommitted = false;
             }
         }
     }

@@ -44,6 +44,7 @@ final class Transaction {
     private final SessionVariables variables;
     private final SessionCuts cuts;
     private final SessionAudit audit;
+    private final TemporarySchemas.Handle temporarySchema;
     private final PendingSchemaChanges schemaChanges;
     private final RetryHistory retryHistory = new RetryHistory();
     private final Cursors cursors = new Cursors();
@@ -75,9 +76,14 @@ final class Transaction {
             long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
-    Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts, SessionAudit audit) {
-
+    Transaction(
+            SessionServices services,
+            SessionVariables variables,
+            SessionCuts cuts,
+            SessionAudit audit,
+            TemporarySchemas.Handle temporarySchema) {
         this.audit = audit;
+        this.temporarySchema = temporarySchema;
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), services.changeDetector());
         this.services = services;
@@ -345,6 +351,9 @@ final class Transaction {
                             "the statements before this message's CALL or source DDL are committed, but the later ones are not: %s",
                             e.getMessage())
                     : e;
+        }
+        if (!outcome.isDuplicate() && schemaChanges.createsTemporaryRelation()) {
+            temporarySchema.markCommitted();
         }
         Result result = new Result(changes.formatUnreportedTags(outcome.rowCounts()), outcome.duplicateKey());
         audit.endStatements(0, AuditEvent.SUCCESS);

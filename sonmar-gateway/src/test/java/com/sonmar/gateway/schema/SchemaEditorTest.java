@@ -1,17 +1,30 @@
 package com.sonmar.gateway.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.AccessOption;
+import com.sonmar.common.security.Privilege;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.common.type.DataType;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.sql.Policies;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class SchemaEditorTest {
@@ -29,6 +42,55 @@ class SchemaEditorTest {
         assertThat(draft.getCatalog().findView("clock").orElseThrow().columns())
                 .extracting(Column::type)
                 .containsExactly(DataType.ofNumeric(19, 6));
+    }
+
+    @Test
+    void keepsThePoliciesOfADroppedTableOnlyWhileItHasAGrant() {
+        for (long id = 1; id <= 3; id++) {
+            createTable(id, "t" + id);
+            draft.applyEdit(
+                    CatalogEdit.forObject(new RelationAccess(id, 10, Set.of(AccessOption.ROW_SECURITY), List.of())));
+        }
+        draft.applyEdit(CatalogEdit.forObject(new Account(10, "ann", null, false, Map.of(1L, Set.of(Privilege.READ)))));
+
+        draft.dropRelation(1);
+        draft.dropRelation(2);
+        assertThat(draft.getCatalog().listStoredAccesses())
+                .map(RelationAccess::relationId)
+                .containsExactlyInAnyOrder(1L, 3L);
+
+        draft.applyEdit(CatalogEdit.forRemoval(10));
+        draft.dropRelation(3);
+        assertThat(draft.getCatalog().listStoredAccesses()).isEmpty();
+    }
+
+    /** Release 0.4.0 recorded no source for the qualifier of a column. */
+    @Test
+    void bindsTheSchemaQualifiedColumnsOfAnEarlierRelease() {
+        draft.applyEdit(CatalogEdit.forObject(new Schema(10, "mart", Account.ADMIN_ID)));
+        draft.applyEdit(CatalogEdit.forObject(new Schema(11, "staging", Account.ADMIN_ID)));
+        TableDefinition orders = createTable(1, "mart.orders");
+        Map<String, Source> sources =
+                Map.of("orders", Source.create(createTable(2, "staging.orders").id(), orders.columns()));
+        Function<String, ThrowingCallable> checkPolicy = schema -> () -> Policies.checkCondition(
+                orders,
+                new RowPolicy.Condition(
+                        "mart.orders.id IN (SELECT id FROM orders WHERE orders.id = " + schema + ".orders.id)",
+                        "orders",
+                        Map.of(1, "id"),
+                        sources,
+                        "UTC"),
+                draft.getLookup());
+
+        assertThatCode(checkPolicy.apply("staging")).doesNotThrowAnyException();
+        assertThatThrownBy(checkPolicy.apply("mart")).hasMessageContaining("a subquery that reads the row");
+    }
+
+    private TableDefinition createTable(long id, String name) {
+        TableDefinition table = new TableDefinition(
+                id, name, List.of(new Column(1, "id", DataType.INTEGER, true)), List.of(), 1, List.of(), null);
+        new SchemaEditor(draft, List::of, _ -> {}).createTable(table, false, Map.of());
+        return table;
     }
 
     private void replaceView(String sql) {

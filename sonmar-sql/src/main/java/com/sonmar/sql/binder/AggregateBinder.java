@@ -2,6 +2,7 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.execution.aggregate.AggregateResolver;
@@ -154,7 +155,7 @@ final class AggregateBinder {
             return RowKeys.createKey(coercions, binder.bindAll(row.fields()));
         }
         if (node instanceof ExpressionNode.Star star
-                && star.qualifier() instanceof String name
+                && star.qualifier() instanceof RelationName name
                 && call.name().equals("count")
                 && !call.distinct()
                 && binder.getScope().findTable(name) instanceof Scope.Table table

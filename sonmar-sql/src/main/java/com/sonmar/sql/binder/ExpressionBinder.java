@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -180,7 +181,7 @@ final class ExpressionBinder {
                                     new Expression.IsNull(
                                             table.fields().getFirst().value())));
         }
-        String qualifier = column.qualifier();
+        RelationName qualifier = column.qualifier();
         String name = qualifier == null ? "\"" + column.name() + "\"" : qualifier + "." + column.name();
         boolean isTableKnown = qualifier != null && scope.findTable(qualifier) != null;
         for (Correlation outer : environment.correlations()) {
@@ -197,7 +198,7 @@ final class ExpressionBinder {
                 && Stream.concat(
                                 Stream.of(scope),
                                 environment.correlations().stream().map(Correlation::getScope))
-                        .anyMatch(visible -> visible.findTable(column.name()) != null)) {
+                        .anyMatch(visible -> visible.findTable(new RelationName(null, column.name())) != null)) {
             throw SqlException.forUnsupported(column.offset(), "a row as a value");
         }
         if (qualifier != null && findFieldCall(qualifier, column) instanceof Expression call) {
@@ -219,16 +220,18 @@ final class ExpressionBinder {
     }
 
     /** Binds {@code s.f} as {@code f(s)} if {@code s} is both a table and its only column, as the alias of a function is. */
-    private @Nullable Expression findFieldCall(String qualifier, ColumnName column) {
+    private @Nullable Expression findFieldCall(RelationName qualifier, ColumnName column) {
         Scope.Table table = scope.findTable(qualifier);
         if (table == null
                 || table.fields().size() != 1
-                || !table.fields().getFirst().name().equals(qualifier)) {
+                || !table.fields().getFirst().name().equals(qualifier.name())) {
             return null;
         }
         try {
             return bind(FunctionCall.of(
-                    column.offset(), column.name(), List.of(new ColumnName(column.offset(), qualifier, qualifier))));
+                    column.offset(),
+                    column.name(),
+                    List.of(new ColumnName(column.offset(), qualifier, qualifier.name()))));
         } catch (SonmarException error) {
             if (error.getState() == SqlState.UNDEFINED_FUNCTION) {
                 return null;
@@ -273,7 +276,7 @@ final class ExpressionBinder {
     }
 
     /** Returns the table of pg_catalog that has {@code qualifier}, or that is the only table. */
-    private Scope.@Nullable Table findCatalogTable(@Nullable String qualifier) {
+    private Scope.@Nullable Table findCatalogTable(@Nullable RelationName qualifier) {
         Scope.Table table = qualifier != null
                 ? scope.findTable(qualifier)
                 : scope.tables().size() == 1 ? scope.tables().getFirst() : null;

@@ -13,6 +13,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.algebra.DeniedColumns;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Scope.Field;
 import com.sonmar.sql.binder.Scope.Table;
@@ -27,6 +28,7 @@ import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,8 +123,7 @@ final class FromBinder {
                 alias == null ? context.getNamedRelations().getQualifier(table) : alias.name(),
                 fields,
                 names,
-                primaryKey,
-                null);
+                primaryKey);
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
@@ -190,12 +191,32 @@ final class FromBinder {
                         .map(Column::name)
                         .toList()
                 : relations.findCurrentViewColumns(reference).orElse(query.names());
+        Source complete = insertDroppedColumns(source, relations.mapDroppedColumns(reference));
         return new Source(
-                source.relation(),
-                source.scope()
-                        .withReference(
-                                relations.qualifyReference(reference),
-                                relations.omitsWholeRows() ? List.of() : rowNames));
+                complete.relation(),
+                complete.scope()
+                        .withReference(reference, relations.omitsWholeRows() ? List.of() : rowNames)
+                        .withSchema(relations.createSchemaMatcher(reference)));
+    }
+
+    /** Gives the only table of {@code source} a field for each of {@code namesByIndex}, whose value no plan can use. */
+    private static Source insertDroppedColumns(Source source, SortedMap<Integer, String> namesByIndex) {
+        if (namesByIndex.isEmpty()) {
+            return source;
+        }
+        Table table = source.scope().tables().getFirst();
+        List<Expression> outputs = new ArrayList<>(source.relation().getColumns());
+        List<Field> fields = new ArrayList<>(table.fields());
+        namesByIndex.forEach((index, name) -> {
+            fields.add(
+                    index, new Field(name, new Expression.ColumnReference(outputs.size(), DataType.TEXT), false, true));
+            outputs.add(DeniedColumns.createMarker(
+                    "a row policy reads column \"%s\" of \"%s\", which has been dropped".formatted(name, table.name()),
+                    DataType.TEXT));
+        });
+        return new Source(
+                source.relation().project(outputs),
+                new Scope(List.of(new Table(table.name(), fields, table.rowNames(), table.primaryKey())), fields));
     }
 
     /** Like {@link #bindScan}, with only the rows and columns that the reader may see. */
@@ -217,7 +238,7 @@ final class FromBinder {
                         rows.getColumns().get(index),
                         index >= names.size()))
                 .toList();
-        Table entry = new Table(alias == null ? name : alias.name(), fields, names, List.of(), null);
+        Table entry = new Table(alias == null ? name : alias.name(), fields, names, List.of());
         return new Source(rows, new Scope(List.of(entry), fields));
     }
 

@@ -1,6 +1,7 @@
 package com.sonmar.sql.binder;
 
 import com.google.common.collect.Streams;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.sql.syntax.ExpressionNode;
@@ -50,8 +51,9 @@ final class JsonCalls {
     }
 
     private @Nullable ExpressionNode findRow(ExpressionNode argument, Scope scope) {
-        String tableName = switch (argument) {
-            case ColumnName name when name.qualifier() == null && scope.findField(name) == null -> name.name();
+        RelationName tableName = switch (argument) {
+            case ColumnName name
+            when name.qualifier() == null && scope.findField(name) == null -> new RelationName(null, name.name());
             case ExpressionNode.Star star -> star.qualifier();
             default -> null;
         };

@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Source;
@@ -25,8 +26,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
@@ -51,6 +56,9 @@ final class NamedRelations {
 
     /** The tables whose policies are being bound. */
     private final Set<Long> policyTableIds = new HashSet<>();
+
+    /** The table whose policy is the text that is being bound, by the name that it has in that text. */
+    private @Nullable RelationName policyTableName;
 
     private boolean omitsAddedSystemColumns;
     private int viewExpansionCount;
@@ -92,7 +100,7 @@ final class NamedRelations {
             return null;
         }
         ReadAccess access = resolveAccess(view.id());
-        if (access.rejectsPolicies() && !policyTableIds.isEmpty()) {
+        if (access.rejectsPolicies() && isInPolicy()) {
             throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
                     "a row policy reads view \"%s\", which has been replaced since this cut", view.name());
         }
@@ -143,7 +151,9 @@ final class NamedRelations {
         Source source = findSource(reference);
         TableDefinition table = (source == null
                         ? tables.findTable(resolveName(reference))
-                        : tables.findTableById(source.relationId()))
+                        : isInPolicy()
+                                ? tables.findLatestTable(source.relationId())
+                                : tables.findTableById(source.relationId()))
                 .orElse(null);
         if (table != null) {
             storedTablesById.put(table.id(), table);
@@ -192,15 +202,55 @@ final class NamedRelations {
                 : table.name();
     }
 
-    /** Returns {@code reference} with the schema in which the search path has found it. In a stored text, a name does not depend on that path. */
-    TableReference qualifyReference(TableReference reference) {
-        return reference.schema() != null || findSource(reference) != null || uses != null || isSystemTable(reference)
-                ? reference
-                : new TableReference(
-                        reference.offset(),
-                        tables.splitName(resolveName(reference)).schema(),
-                        reference.name(),
-                        reference.alias());
+    /** Returns the test of whether a schema, before the name of {@code reference}, denotes its relation. An alias has no schema. */
+    Predicate<String> createSchemaMatcher(TableReference reference) {
+        if (reference.alias() != null) {
+            return _ -> false;
+        }
+        if (isSystemTable(reference)) {
+            return Objects.requireNonNullElse(reference.schema(), "pg_catalog")::equals;
+        }
+        if (!(findSource(reference) instanceof Source source)) {
+            return schema -> tables.resolveName(new RelationName(schema, reference.name()))
+                    .equals(resolveName(reference));
+        }
+        Map<String, Source> textSources = sources;
+        RelationName ownName = policyTableName;
+        return schema -> {
+            RelationName qualifier = new RelationName(schema, reference.name());
+            // Releases up to 0.4.0 recorded only the names in FROM, so another qualifier is that of an unqualified one.
+            return textSources.get(qualifier.encode()) instanceof Source qualified
+                    ? qualified.relationId() == source.relationId()
+                    : reference.schema() == null ? !qualifier.equals(ownName) : schema.equals(reference.schema());
+        };
+    }
+
+    /**
+     * In a policy's text, returns by index the names of the columns that {@code reference} has lost since the policy was defined. They stay in
+     * its scope, so that no name or position denotes another column. A view needs none, since it is checked for as long as a cut can use it.
+     */
+    SortedMap<Integer, String> mapDroppedColumns(TableReference reference) {
+        SortedMap<Integer, String> namesByIndex = new TreeMap<>();
+        if (policyTableName != null && !isSystemTable(reference) && findSource(reference) instanceof Source source) {
+            List<Integer> currentIds = Lists.transform(
+                    tables.findViewById(source.relationId())
+                            .map(View::columns)
+                            .orElseGet(() -> getTable(reference).columns()),
+                    Column::id);
+            List<Integer> ids = source.columnNames().keySet().stream().sorted().toList();
+            List<String> names = FromBinder.applyAlias(
+                    reference.alias(),
+                    ids.stream().map(source.columnNames()::get).toList());
+            IntStream.range(0, ids.size())
+                    .filter(index -> !currentIds.contains(ids.get(index)))
+                    .forEach(index -> namesByIndex.put(index, names.get(index)));
+        }
+        return namesByIndex;
+    }
+
+    /** Returns whether the text that is being bound is a policy's, or one that a policy reads. It has the latest tables and catalogs. */
+    boolean isInPolicy() {
+        return !policyTableIds.isEmpty();
     }
 
     String resolveNewName(String encodedName) {
@@ -253,6 +303,7 @@ final class NamedRelations {
                 viewSources,
                 timeZone,
                 viewUses,
+                null,
                 () -> new QueryBinder(Environment.of(context))
                         .bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax()));
     }
@@ -264,9 +315,12 @@ final class NamedRelations {
             throw SqlState.INVALID_OBJECT_DEFINITION.toException(
                     "infinite recursion detected in policy for relation \"%s\"", table.name());
         }
+        Map<Long, TableDefinition> outerTablesById = Map.copyOf(storedTablesById);
+        RelationName tableName = new RelationName(tables.splitName(table.name()).schema(), condition.tableName());
         try {
-            return bindStoredText(context, condition.sources(), condition.timeZone(), null, binding);
+            return bindStoredText(context, condition.sources(), condition.timeZone(), null, tableName, binding);
         } finally {
+            storedTablesById.putAll(outerTablesById);
             policyTableIds.remove(table.id());
         }
     }
@@ -282,6 +336,7 @@ final class NamedRelations {
                 Map.of(),
                 value.timeZone(),
                 null,
+                null,
                 () -> context.getCoercions()
                         .coerceToColumn(
                                 new ExpressionBinder(Environment.of(context), Scope.EMPTY, Clause.DEFAULT)
@@ -295,6 +350,7 @@ final class NamedRelations {
             Map<String, Source> viewSources,
             @Nullable String timeZone,
             @Nullable NameUses viewUses,
+            @Nullable RelationName newPolicyTableName,
             Supplier<T> binding) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
@@ -302,10 +358,12 @@ final class NamedRelations {
         }
         Map<String, Source> outerSources = sources;
         NameUses outerUses = uses;
+        RelationName outerPolicyTableName = policyTableName;
         boolean outerOmitsAddedSystemColumns = omitsAddedSystemColumns;
         omitsAddedSystemColumns = timeZone == null;
         sources = viewSources;
         uses = viewUses;
+        policyTableName = newPolicyTableName;
         String outerTimeZone = context.getCoercions().replaceLiteralTimeZone(timeZone);
         viewDepth++;
         context.enterNesting();
@@ -319,6 +377,7 @@ final class NamedRelations {
             viewDepth--;
             sources = outerSources;
             uses = outerUses;
+            policyTableName = outerPolicyTableName;
             omitsAddedSystemColumns = outerOmitsAddedSystemColumns;
             context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
         }

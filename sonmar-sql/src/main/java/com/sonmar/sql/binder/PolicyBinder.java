@@ -53,8 +53,9 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                 values.add(columns.apply(index));
             }
         }
-        ExpressionBinder binder = new ExpressionBinder(
-                Environment.of(context), Scope.of(condition.tableName(), names, values), Clause.WHERE);
+        // The table may have moved to another schema.
+        Scope scope = Scope.of(condition.tableName(), names, values).withSchema(_ -> true);
+        ExpressionBinder binder = new ExpressionBinder(Environment.of(context), scope, Clause.WHERE);
         Expression bound = context.getNamedRelations()
                 .bindPolicyText(
                         context,

@@ -1,6 +1,7 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
@@ -9,6 +10,7 @@ import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +23,17 @@ import org.jspecify.annotations.Nullable;
 record Scope(List<Table> tables, List<Field> fields) {
     static final Scope EMPTY = new Scope(List.of(), List.of());
 
-    /** A {@code hidden} field is not a part of {@code *}. */
-    record Field(String name, Expression value, boolean hidden) {
+    /** A {@code hidden} field is not a part of {@code *}. A {@code dropped} one only keeps its name and position in a stored text. */
+    record Field(String name, Expression value, boolean hidden, boolean dropped) {
         /** Starts the name of a hidden field for a column that is newer than the enclosing view. No identifier has it. */
         static final String ADDED_COLUMN_PREFIX = "\0";
 
+        Field(String name, Expression value, boolean hidden) {
+            this(name, value, hidden, false);
+        }
+
         boolean isPartOfRow() {
-            return !hidden || name.startsWith(ADDED_COLUMN_PREFIX);
+            return !dropped && (!hidden || name.startsWith(ADDED_COLUMN_PREFIX));
         }
     }
 
@@ -36,19 +42,22 @@ record Scope(List<Table> tables, List<Field> fields) {
      *
      * @param rowNames the current names of the fields in the row as a value
      * @param reference null unless the table is a relation of the catalog
+     * @param isSchemaName whether a schema's name, followed by {@code name}, denotes this table
      */
     record Table(
             String name,
             List<Field> fields,
             List<String> rowNames,
             List<Expression> primaryKey,
-            @Nullable TableReference reference) {
-        /** Returns whether {@code qualifier} is the table's name, alone or after its schema. */
-        boolean hasQualifier(String qualifier) {
-            return qualifier.equals(name)
-                    || (reference != null && reference.schema() != null
-                            ? qualifier.equals(reference.schema() + "." + name)
-                            : qualifier.endsWith("." + name));
+            @Nullable TableReference reference,
+            Predicate<String> isSchemaName) {
+        Table(String name, List<Field> fields, List<String> rowNames, List<Expression> primaryKey) {
+            this(name, fields, rowNames, primaryKey, null, _ -> false);
+        }
+
+        boolean hasQualifier(RelationName qualifier) {
+            return qualifier.name().equals(name)
+                    && (qualifier.schema() == null || isSchemaName.test(qualifier.schema()));
         }
     }
 
@@ -57,7 +66,7 @@ record Scope(List<Table> tables, List<Field> fields) {
         List<Field> fields = IntStream.range(0, names.size())
                 .mapToObj(index -> new Field(names.get(index), values.get(index), false))
                 .toList();
-        return new Scope(List.of(new Table(tableName, fields, names, List.of(), null)), fields);
+        return new Scope(List.of(new Table(tableName, fields, names, List.of())), fields);
     }
 
     static List<Expression> shiftAll(List<Expression> expressions, int distance) {
@@ -73,7 +82,8 @@ record Scope(List<Table> tables, List<Field> fields) {
                                 shiftFields(table.fields(), distance),
                                 table.rowNames(),
                                 shiftAll(table.primaryKey(), distance),
-                                table.reference()))
+                                table.reference(),
+                                table.isSchemaName()))
                         .toList(),
                 shiftFields(fields, distance));
     }
@@ -82,12 +92,28 @@ record Scope(List<Table> tables, List<Field> fields) {
     Scope withReference(TableReference reference, List<String> rowNames) {
         Table table = tables.getFirst();
         return new Scope(
-                List.of(new Table(table.name(), table.fields(), rowNames, table.primaryKey(), reference)), fields);
+                List.of(new Table(
+                        table.name(), table.fields(), rowNames, table.primaryKey(), reference, table.isSchemaName())),
+                fields);
+    }
+
+    /** Returns this scope of one table, whose name may follow each schema that {@code isSchemaName} accepts. */
+    Scope withSchema(Predicate<String> isSchemaName) {
+        Table table = tables.getFirst();
+        return new Scope(
+                List.of(new Table(
+                        table.name(),
+                        table.fields(),
+                        table.rowNames(),
+                        table.primaryKey(),
+                        table.reference(),
+                        isSchemaName)),
+                fields);
     }
 
     Scope concatenate(Scope right) {
         for (Table table : right.tables) {
-            if (findTable(table.name()) != null) {
+            if (findTable(new RelationName(null, table.name())) != null) {
                 throw SqlState.DUPLICATE_ALIAS.toException("table name \"%s\" specified more than once", table.name());
             }
         }
@@ -97,7 +123,7 @@ record Scope(List<Table> tables, List<Field> fields) {
     }
 
     @Nullable
-    Table findTable(String name) {
+    Table findTable(RelationName name) {
         return tables.stream()
                 .filter(table -> table.hasQualifier(name))
                 .findFirst()
@@ -124,6 +150,9 @@ record Scope(List<Table> tables, List<Field> fields) {
                 found = field;
             }
         }
+        if (found != null && found.dropped()) {
+            throw SqlState.UNDEFINED_COLUMN.toException("column \"%s\" has been dropped", column.name());
+        }
         return found;
     }
 
@@ -146,14 +175,17 @@ record Scope(List<Table> tables, List<Field> fields) {
         return table.fields().stream().filter(field -> !field.hidden()).toList();
     }
 
-    static SqlException createMissingTableError(int offset, String name) {
+    static SqlException createMissingTableError(int offset, RelationName name) {
         return new SqlException(SqlState.UNDEFINED_TABLE, offset, "missing FROM-clause entry for table \"%s\"", name);
     }
 
     private static List<Field> shiftFields(List<Field> fields, int distance) {
         return fields.stream()
-                .map(field ->
-                        new Field(field.name(), ColumnMapping.shiftColumns(field.value(), distance), field.hidden()))
+                .map(field -> new Field(
+                        field.name(),
+                        ColumnMapping.shiftColumns(field.value(), distance),
+                        field.hidden(),
+                        field.dropped()))
                 .toList();
     }
 }

@@ -10,6 +10,7 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.CatalogMap;
+import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
@@ -81,10 +82,13 @@ final class SqlFunctions {
     }
 
     Expression createLookup(Expression key, CatalogMap map) {
+        SessionValue entries = context.getNamedRelations().isInPolicy() ? new SessionValue.PolicyCatalogMap(map) : map;
         return context.getCoercions()
                 .createCall(
                         "map lookup",
-                        List.of(key, context.getParameters().addSessionValue(map, DataType.ofArray(DataType.TEXT))));
+                        List.of(
+                                key,
+                                context.getParameters().addSessionValue(entries, DataType.ofArray(DataType.TEXT))));
     }
 
     private static Map<String, List<Definition>> readDefinitions() {

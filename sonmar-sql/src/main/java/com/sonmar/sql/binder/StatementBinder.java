@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.schema.CatalogObject.Source;
+import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
@@ -29,6 +31,7 @@ import com.sonmar.sql.syntax.StatementNode.InsertNode;
 import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -59,13 +62,17 @@ public final class StatementBinder {
         return new StatementBinder(context, statement).bindStatement(statement.syntax());
     }
 
-    /** Plans a query in which a relation's row, as a value, has no column. Its scans have only the columns that it depends on. */
-    public static PlanNode planWithoutWholeRows(DataStatement query, TableLookup tables) {
+    /** Binds a query of {@code view}. If it {@code omitsWholeRows}, a relation's row, as a value, has no column. */
+    public static BoundStatement.Query bindView(View view, TableLookup tables, boolean omitsWholeRows) {
+        String sql = "TABLE target";
+        DataStatement query = SqlParser.parseViewQuery(sql);
         BindContext context = new BindContext(query, tables, List.of());
-        context.getNamedRelations().omitWholeRows();
+        if (omitsWholeRows) {
+            context.getNamedRelations().omitWholeRows();
+        }
+        Map<String, Source> sources = Map.of("target", Source.create(view.id(), view.columns()));
         return new StatementBinder(context, query)
-                .bindQuery((QueryNode) query.syntax())
-                .plan();
+                .planQuery(context.getNamedRelations().bindViewText(context, sql, sources, view.timeZone(), null));
     }
 
     /** Throws unless {@code value} is a valid default of {@code column}. */
@@ -152,7 +159,10 @@ public final class StatementBinder {
     }
 
     private BoundStatement.Query bindQuery(QueryNode node) {
-        BoundQuery bound = new QueryBinder(Environment.of(context, statement.unhintedRanges())).bindResolved(node);
+        return planQuery(new QueryBinder(Environment.of(context, statement.unhintedRanges())).bindResolved(node));
+    }
+
+    private BoundStatement.Query planQuery(BoundQuery bound) {
         BoundQuery query = new BoundQuery(
                 bound.input(),
                 bound.names(),

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.sql.parser.SqlEditor;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a view's text to the current names and columns of its relations, in one {@link Style}. */
 final class ViewTextRewriter {
@@ -47,10 +49,8 @@ final class ViewTextRewriter {
 
     /** Returns the text, in which each select item has its entry of {@code newLabels}, or else keeps its labels. */
     String rewriteText(Map<SelectItem, List<String>> newLabels) {
-        uses.relations().values().stream().filter(RelationUse::isAltered).forEach(this::rewriteRelation);
-        if (style == Style.CURRENT_NAMES) {
-            uses.columns().forEach(this::rewriteColumn);
-        }
+        uses.relations().values().forEach(this::rewriteRelation);
+        uses.columns().forEach(this::rewriteColumn);
         uses.zonedLiterals()
                 .forEach((literal, text) -> Optional.ofNullable(
                                 uses.literalOffsets().get(literal))
@@ -69,8 +69,8 @@ final class ViewTextRewriter {
                         Streams.zip(outputs.stream(), labels.stream(), this::formatOutput)
                                 .collect(joining(", ")));
             } else if (star.qualifier() != null && !outputs.isEmpty()) {
-                findRenamedRelation(outputs.getFirst())
-                        .ifPresent(relation -> rewriteQualifier(star.offset(), relation));
+                uses.findRelation(outputs.getFirst().table())
+                        .ifPresent(relation -> rewriteQualifier(star.offset(), star.qualifier(), relation));
             }
         });
         return editor.buildText();
@@ -82,11 +82,16 @@ final class ViewTextRewriter {
 
     private void rewriteRelation(RelationUse relation) {
         TableReference reference = relation.reference();
-        String table = quoteIdentifier(relation.currentSchema()) + "." + quoteIdentifier(relation.currentName());
-        String alias = quoteIdentifier(relation.getQualifier());
+        if (!relation.isAltered()) {
+            editor.removeDatabaseName(reference);
+            return;
+        }
+        String table = formatCurrentName(relation);
+        String alias = quoteIdentifier(getQualifier(relation));
         switch (style) {
             case CURRENT_NAMES -> {
                 if (relation.isInScope()) {
+                    editor.removeDatabaseName(reference);
                     editor.replaceNamePart(reference.offset(), 0, reference.name(), relation.currentName());
                 } else {
                     editor.replaceTable(reference, reference.alias() == null ? table : table + " " + alias);
@@ -116,16 +121,50 @@ final class ViewTextRewriter {
     }
 
     private void rewriteColumn(ColumnName column, RelationUse relation) {
-        String name = relation.getCurrentColumnName(column.name());
-        rewriteQualifier(column.offset(), relation);
+        String name = getColumnName(relation, column.name());
+        rewriteQualifier(column.offset(), column.qualifier(), relation);
         if (!name.equals(column.name())) {
             editor.replaceNamePart(column.offset(), 0, column.name(), name);
             renamedColumns.put(column.offset(), column.name());
         }
     }
 
-    private void rewriteQualifier(int offset, RelationUse relation) {
-        editor.replaceNamePart(offset, 1, relation.getQualifier(), relation.getCurrentQualifier());
+    private void rewriteQualifier(int offset, @Nullable RelationName qualifier, RelationUse relation) {
+        if (qualifier == null) {
+            return;
+        }
+        if (qualifier.schema() != null) {
+            editor.replaceQualifier(
+                    offset,
+                    getsAlias(relation) ? quoteIdentifier(getQualifier(relation)) : formatCurrentName(relation));
+        } else {
+            editor.replaceNamePart(offset, 1, relation.getQualifier(), getQualifier(relation));
+        }
+    }
+
+    private boolean getsAlias(RelationUse relation) {
+        return style != Style.CURRENT_NAMES && relation.isAltered();
+    }
+
+    /** An alias has no schema. If the text has used one to tell the relation from another of its name, the alias is unique instead. */
+    private String getQualifier(RelationUse relation) {
+        if (!getsAlias(relation)) {
+            return relation.getCurrentQualifier();
+        }
+        boolean needsSchema = uses.columns().entrySet().stream()
+                .anyMatch(use -> use.getValue().equals(relation)
+                        && use.getKey().qualifier() instanceof RelationName qualifier
+                        && qualifier.schema() != null);
+        return relation.getQualifier()
+                + (needsSchema ? "_" + relation.reference().offset() : "");
+    }
+
+    private String getColumnName(RelationUse relation, String textName) {
+        return style == Style.CURRENT_NAMES ? relation.getCurrentColumnName(textName) : textName;
+    }
+
+    private static String formatCurrentName(RelationUse relation) {
+        return quoteIdentifier(relation.currentSchema()) + "." + quoteIdentifier(relation.currentName());
     }
 
     /** An item without an alias may have its label from a renamed column. */
@@ -150,18 +189,13 @@ final class ViewTextRewriter {
     }
 
     private String formatOutput(NameUses.Output output, String label) {
-        Optional<RelationUse> relation = findRenamedRelation(output);
+        Optional<RelationUse> relation = uses.findRelation(output.table());
         String column = formatColumn(
-                relation.map(use -> use.getCurrentColumnName(output.label())).orElse(output.label()), label);
+                relation.map(use -> getColumnName(use, output.label())).orElse(output.label()), label);
         return output.table() == null
                 ? column
-                : quoteIdentifier(relation.map(RelationUse::getCurrentQualifier)
+                : quoteIdentifier(relation.map(this::getQualifier)
                                 .orElse(output.table().name())) + "." + column;
-    }
-
-    /** Returns the relation of {@code output} if the rewritten text uses its current names. */
-    private Optional<RelationUse> findRenamedRelation(NameUses.Output output) {
-        return style == Style.CURRENT_NAMES ? uses.findRelation(output.table()) : Optional.empty();
     }
 
     private static String formatColumn(String name, String label) {

@@ -237,6 +237,7 @@ final class WriteBinder {
                                 : reference.alias().name(),
                         names,
                         columns)
+                .withSchema(context.getNamedRelations().createSchemaMatcher(reference))
                 .concatenate(Scope.of("excluded", names, columns).shift(columns.size()));
         ExpressionBinder binder = new ExpressionBinder(environment, scope, Clause.ON_CONFLICT);
         List<Expression> newRow = bindAssignments(binder, clause.assignments(), Map.of());
@@ -248,8 +249,11 @@ final class WriteBinder {
 
     /** The result starts with the table's columns. */
     FromBinder.Source scanTarget() {
-        return new FromBinder(environment)
+        FromBinder.Source scan = new FromBinder(environment)
                 .bindScan(table, reference.alias(), table.isKeyed() ? List.of() : List.of(HiddenColumn.ROW_IDENTITY));
+        return new FromBinder.Source(
+                scan.relation(),
+                scan.scope().withSchema(context.getNamedRelations().createSchemaMatcher(reference)));
     }
 
     /** Returns what locates a row of a table without a primary key: its identity, and its time if the table has a time column. */

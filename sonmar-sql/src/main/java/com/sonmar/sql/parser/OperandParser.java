@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -24,7 +25,6 @@ import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.ExpressionNode.Subscript;
 import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
-import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.math.BigDecimal;
@@ -354,9 +354,8 @@ final class OperandParser {
         return new ColumnName(offset, parts.isEmpty() ? null : getTableQualifier(parts, offset), column);
     }
 
-    private static String getTableQualifier(List<String> parts, int offset) {
-        FromItem.TableReference table = QueryParser.toTableReference(parts, offset);
-        return table.toRelationName().toString();
+    private static RelationName getTableQualifier(List<String> parts, int offset) {
+        return QueryParser.toTableReference(parts, offset).toRelationName();
     }
 
     private ExpressionNode parseTypedLiteral() {

@@ -37,6 +37,24 @@ public final class SqlEditor {
         }
     }
 
+    /** Replaces all but the last part of the dotted name at {@code offset}, if it has several. */
+    public void replaceQualifier(int offset, String text) {
+        int first = findTokenIndex(offset);
+        int last = findLastNamePart(first);
+        if (last > first) {
+            replaceTokens(first, last - 2, text);
+        }
+    }
+
+    /** Removes the database from the name of {@code table}, if it has one. */
+    public void removeDatabaseName(TableReference table) {
+        int first = findTokenIndex(table.offset());
+        int index = findLastNamePart(first) - 4;
+        if (index >= first) {
+            replaceTokens(index, index + 1, "");
+        }
+    }
+
     /** Replaces the string constant at {@code offset}, if its value is {@code oldValue}. */
     public void replaceString(int offset, String oldValue, String newValue) {
         int index = findTokenIndex(offset);

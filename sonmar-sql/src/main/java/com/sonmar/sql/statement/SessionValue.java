@@ -8,6 +8,7 @@ public sealed interface SessionValue
                 SessionValue.UserName,
                 SessionValue.SessionUserName,
                 SessionValue.PolicySubquery,
+                SessionValue.PolicyCatalogMap,
                 SessionValue.WriteNonce,
                 CatalogMap {
     /** {@code pg_backend_pid()}, as an integer. */
@@ -25,6 +26,9 @@ public sealed interface SessionValue
      * @param readerId the role with whose rights the plan reads, or {@link ReadAccess#CURRENT_USER_ID}
      */
     record PolicySubquery(PlanNode plan, long readerId) implements SessionValue {}
+
+    /** {@code map} at a fresh cut, for a row policy. */
+    record PolicyCatalogMap(CatalogMap map) implements SessionValue {}
 
     /** A random text for each execution of a write. A query has none, since its rerun must return the same rows. */
     record WriteNonce() implements SessionValue {}

@@ -37,6 +37,11 @@ public interface TableLookup {
         return Optional.empty();
     }
 
+    /** Like {@link #findTableById}, but at the latest catalog version. */
+    default Optional<TableDefinition> findLatestTable(long id) {
+        return findTableById(id);
+    }
+
     default Optional<View> findView(String name) {
         return Optional.empty();
     }

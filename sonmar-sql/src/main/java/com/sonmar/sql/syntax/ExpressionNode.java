@@ -1,5 +1,6 @@
 package com.sonmar.sql.syntax;
 
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.Expression.LogicalOperator;
@@ -24,12 +25,12 @@ public sealed interface ExpressionNode {
     /** {@code $number}, from 1. */
     record ParameterMarker(int offset, int number) implements ExpressionNode {}
 
-    record ColumnName(int offset, @Nullable String qualifier, String name) implements ExpressionNode {}
+    record ColumnName(int offset, @Nullable RelationName qualifier, String name) implements ExpressionNode {}
 
     /** {@code operand COLLATE name}. All text has the C collation, so it changes no value. */
     record Collation(int offset, ExpressionNode operand, String name) implements ExpressionNode {}
 
-    record Star(int offset, @Nullable String qualifier) implements ExpressionNode {}
+    record Star(int offset, @Nullable RelationName qualifier) implements ExpressionNode {}
 
     record DefaultValue(int offset) implements ExpressionNode {}
 

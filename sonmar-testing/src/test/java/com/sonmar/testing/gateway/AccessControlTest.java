@@ -1,6 +1,7 @@
 package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Roles, owners, grants, row policies, and what users define for themselves. What PostgreSQL also has is compared with it. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -384,6 +388,143 @@ class AccessControlTest {
                 assertThat(insider.queryValue(query)).isEqualTo("1");
                 admin.execute("CREATE SCHEMA closed AUTHORIZATION outsider");
                 outsider.assertFails(DENIED, query);
+            }
+        }
+    }
+
+    @Test
+    void resolvesANameAsASchemaAndAName() throws Exception {
+        SERVERS.compareScript("name-statements.sql");
+        try (SqlClient admin = openClient("sonmar");
+                SqlClient postgres = new SqlClient(ComparedServers.openConnection(SERVERS.getPostgresUrl()))) {
+            assertThat(postgres.queryRows(admin.queryValue("SELECT pg_get_viewdef('mart.restaged')")))
+                    .containsExactly(List.of("1", "25"));
+            admin.assertFails("42939", "CREATE TABLE _sonmar_staging_1_a (n integer)");
+        }
+    }
+
+    @Test
+    void endsASessionThatHasLostItsTemporaryTables() throws Exception {
+        try (SqlClient admin = openClient("sonmar");
+                SqlClient other = openClient("sonmar")) {
+            admin.execute("CREATE TABLE shadowed AS SELECT 1 AS n");
+            other.execute("CREATE TEMP TABLE shadowed AS TABLE shadowed");
+            String name =
+                    admin.queryValue("SELECT table_name FROM sonmar.tables WHERE table_name LIKE 'pg_temp%.shadowed'");
+            admin.assertFails("42P01", "DROP TABLE \"" + name + "\"");
+            admin.assertFails("0A000", "CALL sonmar.tier('" + name + "')");
+            admin.execute("DROP SCHEMA " + name.replace(".shadowed", "") + " CASCADE");
+
+            other.assertFails("57P01", "DELETE FROM shadowed");
+
+            assertThat(other.connection().isValid(60)).isFalse();
+            assertThat(admin.queryValue("TABLE shadowed")).isEqualTo("1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE placed.t AS SELECT 1 AS n | DROP SCHEMA placed
+            CREATE TABLE placed.t (n integer)      | DROP SCHEMA placed; CREATE SCHEMA placed
+            CREATE VIEW placed.t AS SELECT 1 AS n  | DROP SCHEMA placed
+            ALTER TABLE unplaced SET SCHEMA placed | DROP SCHEMA placed
+            CREATE TABLE "later.t" (n integer)     | CREATE SCHEMA later
+            """)
+    void commitsNoRelationToAnotherSchema(String statement, String concurrentStatement) throws Exception {
+        try (SqlClient admin = openClient("sonmar");
+                SqlClient other = openClient("sonmar")) {
+            admin.execute("CREATE SCHEMA IF NOT EXISTS placed; CREATE TABLE IF NOT EXISTS unplaced (n integer)");
+            admin.execute("BEGIN; " + statement);
+            other.execute(concurrentStatement);
+
+            admin.assertFails("40001", "COMMIT");
+
+            assertThat(other.queryRows("SELECT relname FROM pg_class WHERE relname ~ '^(t|placed[.].*|later[.].*)$'"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void endsOwnershipWithATableThatHasRowSecurity() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER former; CREATE USER clerk; CREATE TABLE payroll AS SELECT n FROM generate_series(1, 2) n;
+                    ALTER TABLE payroll OWNER TO former; ALTER TABLE payroll ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY first ON payroll USING (n = 1); GRANT SELECT (n) ON payroll TO clerk""");
+            String query =
+                    "/*+ cut('" + admin.queryValue("SELECT sonmar.current_cut()") + "') */ SELECT n FROM payroll";
+            admin.execute("DROP TABLE payroll");
+            try (SqlClient former = openClient("former");
+                    SqlClient clerk = openClient("clerk")) {
+                former.assertFails(DENIED, query);
+                assertThat(clerk.queryRows(query)).containsExactly(List.of("1"));
+                assertThat(admin.queryRows(
+                                "SELECT privilege, table_dropped FROM sonmar.grants WHERE table_name = 'payroll'"))
+                        .containsExactly(List.of("READ (n)", "t"));
+                admin.execute("REVOKE SELECT (n) ON payroll FROM clerk");
+                clerk.assertFails(DENIED, query);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT store FROM stores WHERE region IN (SELECT region FROM heads)",
+                "SELECT store FROM stores WHERE region IN (SELECT region FROM (TABLE heads) h)",
+                "SELECT store FROM stores NATURAL JOIN heads",
+                "SELECT store FROM (SELECT * FROM heads, stores) s (a, b) WHERE b = s.region",
+                "SELECT store FROM stores, heads h (a, b) WHERE b = region"
+            })
+    void keepsThePolicyOfAColumnThatIsAddedOrDropped(String subquery) throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER head; CREATE SCHEMA chain; GRANT USAGE ON SCHEMA chain TO head; SET search_path = chain;
+                    CREATE TABLE sales AS SELECT store FROM generate_series(1, 2) store;
+                    CREATE TABLE stores AS SELECT store, store AS region, 0 AS unused FROM sales;
+                    CREATE TABLE heads AS SELECT 'head' AS name; GRANT SELECT ON sales, stores, heads TO head""");
+            String oldQuery = "/*+ cut('" + admin.queryValue("SELECT sonmar.current_cut()") + "') */ TABLE chain.sales";
+            admin.execute("ALTER TABLE heads ADD region integer; UPDATE heads SET region = 1");
+            admin.execute("ALTER TABLE sales ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON sales USING (store IN ("
+                    + subquery + "))");
+            try (SqlClient head = openClient("head")) {
+                admin.assertFails("2BP01", "ALTER TABLE heads DROP region");
+                admin.execute("ALTER TABLE stores DROP unused");
+                assertThat(head.queryRows("TABLE chain.sales")).containsExactly(List.of("1"));
+                assertThat(head.queryRows(oldQuery)).containsExactly(List.of("1"));
+
+                admin.execute("DROP TABLE sales; ALTER TABLE heads DROP region");
+                assertThatThrownBy(() -> head.queryRows(oldQuery)).isInstanceOf(SQLException.class);
+            } finally {
+                admin.execute("DROP SCHEMA chain CASCADE; DROP USER head");
+            }
+        }
+    }
+
+    @Test
+    void evaluatesAPolicyWithTheLatestCatalogsAndTypes() throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE ROLE legal; CREATE USER vic IN ROLE legal; CREATE TABLE codes (code varchar(3));
+                    CREATE TABLE papers AS SELECT unnest(ARRAY['legal', 'commented', 'listed']) AS topic;
+                    GRANT SELECT ON papers, codes TO vic; COMMENT ON TABLE papers IS 'commented';
+                    ALTER TABLE papers ENABLE ROW LEVEL SECURITY;
+                    CREATE POLICY member ON papers USING (topic IN (SELECT r.rolname FROM pg_auth_members m
+                        JOIN pg_roles r ON r.oid = m.roleid JOIN pg_roles u ON u.oid = m.member WHERE u.rolname = current_user));
+                    CREATE POLICY commented ON papers USING (topic = obj_description('public.papers'::regclass));
+                    CREATE POLICY listed ON papers USING (topic IN (TABLE codes))""");
+            String query = "/*+ cut('" + admin.queryValue("SELECT sonmar.current_cut()") + "') */ TABLE papers";
+            try (SqlClient vic = openClient("vic")) {
+                vic.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+                assertThat(vic.queryRows("TABLE papers"))
+                        .containsExactlyInAnyOrder(List.of("legal"), List.of("commented"));
+                admin.execute("""
+                        REVOKE legal FROM vic; COMMENT ON TABLE papers IS NULL;
+                        ALTER TABLE codes ALTER code TYPE varchar(10); INSERT INTO codes VALUES ('listed')""");
+
+                assertThat(vic.queryRows("TABLE papers")).containsExactly(List.of("listed"));
+                vic.execute("COMMIT");
+                assertThat(vic.queryRows(query)).containsExactly(List.of("listed"));
             }
         }
     }
