@@ -18,7 +18,7 @@ table had no numbers for other engines. An Iceberg decimal has at most 38 digits
 
 ## Design
 
-Only a value whose decimals depend on the data is rounded, and it is already a rounded one, unless it is computed from a column without a precision. Where the expression fixes the scale, as a product's,
+Only a value that its function has already rounded is rounded again. One that is computed from a column without a precision [stays a plain `numeric`](bugs/create-table-as-rounds-exact-values.md). Where the expression fixes the scale, as a product's,
 the column has that scale, up to 38, and refuses a value that does not fit. A cast to plain `numeric` still keeps every digit, as a string for Iceberg, and so does
 a copy of such a column. Stored tables keep their types, so no format changes.
 

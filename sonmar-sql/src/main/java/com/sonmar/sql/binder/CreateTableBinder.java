@@ -58,7 +58,7 @@ final class CreateTableBinder {
 
     /**
      * A {@code numeric} whose type comes from neither a source column nor a cast, such as a sum, gets the largest
-     * precision and the scale of its expression. Iceberg needs both.
+     * precision and the scale of its expression. Iceberg needs both. One whose scale has no bound stays without a precision.
      */
     static BoundStatement.Query deriveNumericTypes(BoundStatement.Query query) {
         List<Integer> scales = NumericScales.deriveScales(query.plan());
@@ -186,12 +186,15 @@ final class CreateTableBinder {
         };
     }
 
-    /** Only a quotient is rounded. A column with the {@code scale} of its expression refuses a value with more decimals. */
+    /** Only a value that is already rounded, such as a quotient, loses decimals. A column with the {@code scale} of its expression refuses a value with more decimals. */
     private static DataType createDerivedType(int scale) {
-        return scale == NumericScales.UNBOUNDED
-                ? Numerics.STORED_QUOTIENT_TYPE
-                : new DataType(
+        return switch (scale) {
+            case NumericScales.ROUNDED -> Numerics.STORED_QUOTIENT_TYPE;
+            case NumericScales.UNBOUNDED -> DataType.NUMERIC;
+            default ->
+                new DataType(
                         TypeKind.NUMERIC, MAX_NUMERIC_PRECISION, Math.min(scale, MAX_NUMERIC_PRECISION), null, true);
+        };
     }
 
     TableDefinition bind() {

@@ -7,14 +7,19 @@ import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.NumericFunctions;
+import com.sonmar.functions.time.DateField;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Derives the largest number of decimals that each {@code numeric} column of a plan can have. */
 final class NumericScales {
-    /** The scale of a value whose decimals depend on the data, such as a quotient. */
+    /** The scale of a value that can have any number of significant decimals, such as that of a {@code numeric} column without a precision. */
     static final int UNBOUNDED = Numerics.MAX_SCALE;
+
+    /** The scale of a value that its function has already rounded, such as a quotient, if its operands have bounded scales. */
+    static final int ROUNDED = Integer.MIN_VALUE;
 
     private NumericScales() {}
 
@@ -53,8 +58,8 @@ final class NumericScales {
     }
 
     private static List<Integer> mergeScales(Stream<List<Integer>> rows) {
-        return rows.reduce((left, right) ->
-                        Streams.zip(left.stream(), right.stream(), Math::max).toList())
+        return rows.reduce((left, right) -> Streams.zip(left.stream(), right.stream(), NumericScales::mergeScale)
+                        .toList())
                 .orElseThrow();
     }
 
@@ -90,7 +95,7 @@ final class NumericScales {
             case Expression.Cast cast -> deriveScale(cast.operand(), input);
             case Expression.Coalesce coalesce -> deriveMaximum(coalesce.operands(), input);
             case Expression.Case choice ->
-                Math.max(deriveMaximum(choice.results(), input), deriveScale(choice.otherwise(), input));
+                mergeScale(deriveMaximum(choice.results(), input), deriveScale(choice.otherwise(), input));
             case Expression.Call call -> deriveCallScale(call.function(), call.arguments(), call.type(), input);
             default -> UNBOUNDED;
         };
@@ -112,6 +117,9 @@ final class NumericScales {
                     "least",
                     "nullif",
                     "trim_scale",
+                    "gcd",
+                    "lcm",
+                    "mode",
                     "sum",
                     "min",
                     "max",
@@ -121,11 +129,37 @@ final class NumericScales {
                     "last_value",
                     "nth_value" -> deriveMaximum(arguments, input);
             case "*" ->
-                Math.min(UNBOUNDED, deriveScale(arguments.getFirst(), input) + deriveScale(arguments.getLast(), input));
-            case "floor", "ceil", "ceiling", "sign", "div" -> 0;
+                multiplyScales(deriveScale(arguments.getFirst(), input), deriveScale(arguments.getLast(), input));
+            case "/",
+                    "avg",
+                    "var_samp",
+                    "var_pop",
+                    "variance",
+                    "stddev",
+                    "stddev_samp",
+                    "stddev_pop",
+                    "sqrt",
+                    "exp",
+                    "ln",
+                    "log",
+                    "log10" -> mergeScale(ROUNDED, deriveMaximum(arguments, input));
+            case "floor", "ceil", "ceiling", "sign", "div", "factorial", NumericFunctions.FLOOR_OF_QUOTIENT -> 0;
             case "round", "trunc" -> arguments.size() == 1 ? 0 : getConstantScale(arguments.getLast());
-            default -> UNBOUNDED;
+            default -> function.equals(DateField.EPOCH.getExtractFunction()) ? ROUNDED : UNBOUNDED;
         };
+    }
+
+    /** A value that may be either is {@link #ROUNDED} only if the type of such values has all decimals of the other. */
+    private static int mergeScale(int left, int right) {
+        int maximum = Math.max(left, right);
+        if (left != ROUNDED && right != ROUNDED) {
+            return maximum;
+        }
+        return maximum <= Numerics.STORED_QUOTIENT_TYPE.scale() ? ROUNDED : UNBOUNDED;
+    }
+
+    private static int multiplyScales(int left, int right) {
+        return left == ROUNDED || right == ROUNDED ? mergeScale(left, right) : Math.min(UNBOUNDED, left + right);
     }
 
     private static int getConstantScale(Expression scale) {
@@ -135,7 +169,7 @@ final class NumericScales {
     }
 
     private static int deriveMaximum(List<Expression> expressions, List<Integer> input) {
-        return deriveAll(expressions, input).stream().reduce(0, Math::max);
+        return deriveAll(expressions, input).stream().reduce(0, NumericScales::mergeScale);
     }
 
     private static int getTypeScale(DataType type) {

@@ -28,6 +28,8 @@ class DerivedNumericTest {
         client = new SqlClient(cluster.openConnection());
         client.execute("CREATE TABLE sales (id bigint, amount numeric(10,2), rate numeric(30,5))");
         client.execute("INSERT INTO sales VALUES (1, 9.25, 0.00001), (2, -10.01, 1.23456)");
+        client.execute("CREATE TABLE measures (id integer, plain numeric)");
+        client.execute("INSERT INTO measures VALUES (1, 1e-25), (2, 0.1234567890123456789012), (3, 1e30)");
     }
 
     @AfterAll
@@ -74,6 +76,27 @@ class DerivedNumericTest {
         client.execute("CREATE TABLE copied AS TABLE quotients");
 
         assertThat(client.queryRows("TABLE copied")).isEqualTo(client.queryRows(query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(plain) FROM measures GROUP BY id",
+                "SELECT sum(plain) FROM measures",
+                "SELECT avg(plain) FROM measures GROUP BY id",
+                "SELECT -plain * 2 FROM measures",
+                "SELECT lag(plain) OVER (ORDER BY id) FROM measures",
+                "SELECT (ARRAY[plain])[1] FROM measures",
+                "SELECT round(plain, 25 + id) FROM measures",
+                "SELECT power(0.5, 20 + id) * 1e-10 FROM measures",
+                "SELECT 1e-30 UNION ALL SELECT id / 4.0 FROM measures",
+                "SELECT CASE WHEN id = 1 THEN 1e-30 ELSE id / 4.0 END FROM measures"
+            })
+    void storesEveryDigitOfAnExactValue(String query) throws SQLException {
+        client.execute("DROP TABLE IF EXISTS exact");
+        client.execute("CREATE TABLE exact AS " + query);
+
+        assertThat(client.queryRows("TABLE exact")).containsExactlyInAnyOrderElementsOf(client.queryRows(query));
     }
 
     @ParameterizedTest
