@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.kafka.debezium.apply.ColumnHistory;
 import com.sonmar.kafka.debezium.apply.GenerationScanner;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.apply.SnapshotTracker;
@@ -29,7 +30,8 @@ final class DebeziumStage {
     private long lastRecordNanos = System.nanoTime();
 
     /** The records of a batch that are to be applied, and the state after it. */
-    record Selection(List<ConsumerRecord<byte[], byte[]>> records, SnapshotState snapshots) {}
+    record Selection(
+            List<ConsumerRecord<byte[], byte[]>> records, SnapshotState snapshots, ColumnHistory.Step columns) {}
 
     DebeziumStage(TaskId task, TaskServices services, TaskReaders readers) {
         this.task = task;
@@ -64,7 +66,10 @@ final class DebeziumStage {
             return new Selection(
                     readers.filter()
                             .filterRecords(records, changes.subList(0, records.size()), progress.offsets(), table),
-                    step.state());
+                    step.state(),
+                    progress.columns()
+                            .addEvents(
+                                    records, changes, table, readers.options().ignoresUnknownFields()));
         };
     }
 

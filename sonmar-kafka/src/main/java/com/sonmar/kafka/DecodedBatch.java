@@ -37,22 +37,24 @@ record DecodedBatch(
 
     static DecodedBatch decodeRecords(
             List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
-        return decodeSlices(records, layout, options, UnaryOperator.identity(), _ -> true);
+        return decodeSlices(records, layout, options, UnaryOperator.identity(), Map.of(), _ -> true);
     }
 
     /**
      * Returns null, without decoding all of them, if several records have rows of more than {@link #MAX_DECODED_BYTES}.
      *
      * @param toJson converts the value of a record that is no Debezium event
+     * @param refusals the reason for each record that is to be rejected in any case
      */
     static @Nullable DecodedBatch tryDecodeRecords(
             List<ConsumerRecord<byte[], byte[]>> records,
             BatchLayout layout,
             SourceOptions options,
-            UnaryOperator<byte[]> toJson) {
+            UnaryOperator<byte[]> toJson,
+            Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals) {
         AtomicLong byteCount = new AtomicLong();
         LongPredicate acceptsBytes = bytes -> byteCount.addAndGet(bytes) <= MAX_DECODED_BYTES || records.size() == 1;
-        DecodedBatch batch = decodeSlices(records, layout, options, toJson, acceptsBytes);
+        DecodedBatch batch = decodeSlices(records, layout, options, toJson, refusals, acceptsBytes);
         return acceptsBytes.test(0) ? batch : null;
     }
 
@@ -65,12 +67,14 @@ record DecodedBatch(
             BatchLayout layout,
             SourceOptions options,
             UnaryOperator<byte[]> toJson,
+            Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals,
             LongPredicate acceptsBytes) {
         if (!options.isDebezium()) {
-            return decodeSlice(records, layout, null, toJson, acceptsBytes);
+            return decodeSlice(records, layout, null, toJson, refusals, acceptsBytes);
         }
         List<DecodedBatch> slices = RowChange.splitRecords(records).parallelStream()
-                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), toJson, acceptsBytes))
+                .map(slice ->
+                        decodeSlice(slice, layout, new DebeziumEvents(layout.table()), toJson, refusals, acceptsBytes))
                 .toList();
         return new DecodedBatch(
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
@@ -85,6 +89,7 @@ record DecodedBatch(
             BatchLayout layout,
             @Nullable DebeziumEvents events,
             UnaryOperator<byte[]> toJson,
+            Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals,
             LongPredicate acceptsBytes) {
         ErrorTable errors = new ErrorTable();
         Map<ConsumerRecord<byte[], byte[]>, String> rejections = new HashMap<>();
@@ -98,6 +103,9 @@ record DecodedBatch(
             public @Nullable JsonParser openDocument(int index) throws IOException {
                 ConsumerRecord<byte[], byte[]> record = records.get(index);
                 RecordTruncator.checkNotTruncated(record);
+                if (refusals.get(record) instanceof SonmarException refusal) {
+                    throw refusal;
+                }
                 if (events != null) {
                     return events.openRow(record.key(), record.value());
                 }

@@ -86,7 +86,7 @@ final class LostDeleteMonitor {
         if (!isRunning
                 && System.nanoTime() - dueNanos >= 0
                 && options.isChecked()
-                && options.stopsAtRejectedEvents()
+                && (options.stopsAtRejectedEvents() || committed.rejectedCount() == 0)
                 && !options.keepsRowsAfterSnapshot()
                 && committed.snapshots().generation() == null
                 && committed.recordCount() > 0) {

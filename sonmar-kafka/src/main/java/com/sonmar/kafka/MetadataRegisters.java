@@ -3,9 +3,13 @@ package com.sonmar.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.kafka.debezium.apply.ColumnHistory;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.metadata.RegisterStore;
 import java.util.ArrayList;
@@ -39,7 +43,14 @@ record MetadataRegisters(TaskId task, TaskServices services) {
             @Nullable String stopReason,
             boolean needsStaleRowCheck,
             @Nullable String duplicateKeyError,
-            @Nullable SnapshotCheck snapshotCheck) {}
+            @Nullable SnapshotCheck snapshotCheck,
+            @Nullable LegacyColumns columns) {}
+
+    /** The IDs of the columns that Debezium's snapshot events and its streamed events have had. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record LegacyColumns(
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Integer> snapshotIds,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Integer> streamedIds) {}
 
     /** The last three components are the layout in format version 0. */
     record PendingBatch(
@@ -55,7 +66,7 @@ record MetadataRegisters(TaskId task, TaskServices services) {
     Optional<TaskProgress> readProgress() {
         LegacyProgress first =
                 readRegister(task.getName(), LegacyProgress.class).orElse(null);
-        if (first == null || first.formatVersion() >= TaskProgress.FORMAT_VERSION) {
+        if (first == null || first.formatVersion() >= TaskProgress.MIN_FORMAT_VERSION) {
             return first == null ? Optional.empty() : readRegister(task.getName(), TaskProgress.class);
         }
         TaskProgress.Builder progress = TaskProgress.EMPTY.toBuilder()
@@ -88,6 +99,15 @@ record MetadataRegisters(TaskId task, TaskServices services) {
                         stored.snapshotCheck() == null
                                 ? null
                                 : stored.snapshotCheck().error());
+        if (stored.columns() instanceof LegacyColumns columns
+                && !columns.snapshotIds().isEmpty()) {
+            progress.setColumns(new ColumnHistory(
+                    services.readFreshCatalog().getTable(task.source().tableId()).definition().columns().stream()
+                            .filter(column -> columns.snapshotIds().contains(column.id())
+                                    && !columns.streamedIds().contains(column.id()))
+                            .collect(Collectors.toMap(Column::name, Column::id)),
+                    null));
+        }
         if (stored.pendingBatch() instanceof PendingBatch pending) {
             var startOffsets = Maps.asMap(
                     stored.offsets().keySet(),

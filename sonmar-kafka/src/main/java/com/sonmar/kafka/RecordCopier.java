@@ -6,6 +6,7 @@ import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.kafka.client.BoundedConsumer;
 import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.debezium.apply.ColumnHistory;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.check.CompactionGuard;
 import com.sonmar.kafka.debezium.check.StaleRowCheck;
@@ -45,6 +46,7 @@ final class RecordCopier implements AutoCloseable {
     private final ProgressRegister register;
     private final DebeziumStage debezium;
     private final @Nullable SchemaRegistry registry;
+    private final UpstreamMonitor monitor;
     private final LostDeleteMonitor lostDeletes;
     private final ExecutorService commitThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kafka-commit").daemon().factory());
@@ -57,6 +59,7 @@ final class RecordCopier implements AutoCloseable {
 
     private Future<?> lastCommit = CompletableFuture.completedFuture(true);
     private int fixedRowBytes;
+    private long checkedCatalogVersion;
     private long timeUpdateNanos = System.nanoTime();
 
     /** {@code register} must have read the progress. */
@@ -65,7 +68,9 @@ final class RecordCopier implements AutoCloseable {
             TaskServices services,
             TaskReaders readers,
             ProgressRegister register,
+            UpstreamMonitor monitor,
             LostDeleteMonitor lostDeletes) {
+        this.monitor = monitor;
         this.lostDeletes = lostDeletes;
         this.task = task;
         this.services = services;
@@ -127,8 +132,13 @@ final class RecordCopier implements AutoCloseable {
         }
     }
 
-    /** Throws if a monitor has found a problem, and stores what {@code monitor} has seen of the source table. */
-    void checkUpstream(UpstreamMonitor monitor) {
+    /** Throws if a monitor has found a problem, and stores what {@link #monitor} has seen of the source table. */
+    void checkUpstream() {
+        long catalogVersion = services.catalogs().getCached().getVersion();
+        if (catalogVersion != checkedCatalogVersion && readers.options().isDebezium()) {
+            progress.columns().checkTable(resolveLayout().table());
+            checkedCatalogVersion = catalogVersion;
+        }
         lostDeletes.pollCheck(
                 register.findProgress().orElseThrow(),
                 () -> readers.inspector()
@@ -154,12 +164,18 @@ final class RecordCopier implements AutoCloseable {
         SourceOptions options = readers.options();
         Supplier<DebeziumStage.Selection> selectRecords = options.isDebezium()
                 ? debezium.createSelector(records, progress, layout.table(), this::waitForCommit)
-                : () -> new DebeziumStage.Selection(records, SnapshotState.EMPTY);
+                : () -> new DebeziumStage.Selection(
+                        records, SnapshotState.EMPTY, new ColumnHistory.Step(ColumnHistory.EMPTY, Map.of()));
         UnaryOperator<byte[]> toJson = createJsonConverter(records);
         while (true) {
             DebeziumStage.Selection selection = selectRecords.get();
             var remainder = PartialBatch.findRemainder(progress.partialBatches(), selection.records(), options);
-            DecodedBatch batch = DecodedBatch.tryDecodeRecords(remainder.records(), layout, options, toJson);
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
+                    remainder.records(),
+                    layout,
+                    options,
+                    toJson,
+                    selection.columns().refusals());
             int acceptedCount = batch == null ? records.size() / 2 : debezium.countAcceptedRecords(records, batch);
             if (batch == null || acceptedCount < records.size()) {
                 readers.filter().clearHistory();
@@ -169,6 +185,7 @@ final class RecordCopier implements AutoCloseable {
             TaskProgress next = advanceProgress(records)
                     .setUnreadSince(guard.getUnreadSinceMillis())
                     .setSnapshots(selection.snapshots())
+                    .setColumns(selection.columns().history())
                     .addCounts(records.size(), batch.getRejectedCount() - remainder.countedRejectionCount())
                     .buildProgress();
             waitForCommit();
@@ -216,6 +233,9 @@ final class RecordCopier implements AutoCloseable {
         guard.checkRange(progress.offsets(), Maps.transformValues(positions, OffsetAndMetadata::offset), records);
         guard.advanceTime(records, reader.getEnds().findReadMillis(positions));
         TaskProgress.Builder next = progress.toBuilder().putPositions(positions);
+        if (monitor.getError() instanceof String error) {
+            return next.setError(error);
+        }
         if (lostDeletes.getError() instanceof String error) {
             return next.setError(error);
         }

@@ -115,12 +115,14 @@ final class SourceTask implements Runnable {
             readers.partitions().assignPartitions();
             throw new SourceStoppedException(knownReason);
         }
+        // A source of release 0.3.0 has no addresses, and waits until its owner gives them or declares it unchecked.
+        options.checkAddresses();
         if (ambiguousSnapshot != null) {
             throw ambiguousSnapshot;
         }
-        try (RecordCopier copier = new RecordCopier(id, services, readers, register, lostDeletes)) {
+        try (RecordCopier copier = new RecordCopier(id, services, readers, register, monitor, lostDeletes)) {
             while (stopSignal.getCount() > 0) {
-                copier.checkUpstream(monitor);
+                copier.checkUpstream();
                 copier.copyBatch();
             }
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import com.sonmar.kafka.debezium.apply.ColumnHistory;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.check.StaleRowCheck;
 import com.sonmar.kafka.debezium.check.TableIdentity;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
  * @param sourceTable null until a Debezium source has been checked
+ * @param columns empty unless the source reads Debezium events
  * @param partialBatches what an earlier release has written of the records after {@code offsets}
  */
 public record TaskProgress(
@@ -40,8 +42,13 @@ public record TaskProgress(
         boolean needsStaleRowCheck,
         SnapshotState snapshots,
         @Nullable TableIdentity sourceTable,
+        ColumnHistory columns,
         List<PartialBatch> partialBatches) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
+
+    /** It lacks {@code columns}, and some components of {@code sourceTable}. */
+    static final int MIN_FORMAT_VERSION = 3;
+
     static final TaskProgress EMPTY = new TaskProgress(
             FORMAT_VERSION,
             Map.of(),
@@ -55,12 +62,18 @@ public record TaskProgress(
             false,
             SnapshotState.EMPTY,
             null,
+            ColumnHistory.EMPTY,
             List.of());
     private static final int MAX_ERROR_LENGTH = 1000;
 
     public TaskProgress {
         checkArgument(
-                formatVersion == FORMAT_VERSION, "formatVersion is %s; expected %s", formatVersion, FORMAT_VERSION);
+                formatVersion >= MIN_FORMAT_VERSION && formatVersion <= FORMAT_VERSION,
+                "formatVersion is %s; expected %s to %s",
+                formatVersion,
+                MIN_FORMAT_VERSION,
+                FORMAT_VERSION);
+        columns = formatVersion < FORMAT_VERSION ? ColumnHistory.EMPTY : columns;
     }
 
     /** Returns {@code snapshot}, {@code streaming} or {@code needs reload}. */
@@ -99,6 +112,7 @@ public record TaskProgress(
         private boolean needsStaleRowCheck;
         private SnapshotState snapshots;
         private @Nullable TableIdentity sourceTable;
+        private ColumnHistory columns;
         private final List<PartialBatch> partialBatches;
 
         private Builder(TaskProgress start) {
@@ -112,6 +126,7 @@ public record TaskProgress(
             needsStaleRowCheck = start.needsStaleRowCheck;
             snapshots = start.snapshots;
             sourceTable = start.sourceTable;
+            columns = start.columns;
             partialBatches = new ArrayList<>(start.partialBatches);
         }
 
@@ -170,6 +185,11 @@ public record TaskProgress(
             return this;
         }
 
+        Builder setColumns(ColumnHistory history) {
+            columns = history;
+            return this;
+        }
+
         Builder addPartialBatch(PartialBatch batch) {
             partialBatches.add(batch);
             return this;
@@ -193,6 +213,7 @@ public record TaskProgress(
                     needsStaleRowCheck,
                     snapshots,
                     sourceTable,
+                    columns,
                     partialBatches.stream()
                             .filter(batch -> batch.endsAfter(offsets))
                             .toList());

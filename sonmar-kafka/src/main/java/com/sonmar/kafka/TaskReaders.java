@@ -38,7 +38,11 @@ record TaskReaders(
                     partitions,
                     ranges,
                     guard,
-                    new LateChangeFilter(inspector, ranges, guard::isCompacted)));
+                    new LateChangeFilter(
+                            inspector,
+                            ranges,
+                            guard::isCompacted,
+                            !clients.getOptions().isChecked())));
         }
     }
 }

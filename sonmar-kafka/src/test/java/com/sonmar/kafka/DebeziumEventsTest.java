@@ -30,6 +30,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,6 +104,61 @@ class DebeziumEventsTest {
             }
         }
         assertThat(applyChanges(batch)).hasSize(2).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            total   | string | "1.005"                        | "1.500"
+            total   | double | 1e-99999999                    | 0.25
+            totals  | array  | ["1.00", "1.005"]              | ["1.00", null]
+            weight  | string | "0.12345678901234567891"       | "0.1"
+            weight  | int64  | 9007199254740993               | 9007199254740992
+            measure | double | 0.1234567890123                | 0.5
+            day     | string | "2024-01-02T03:04:05Z"         | "2024-01-02T00:00:00Z"
+            clock   | string | "2024-01-02T03:04:05Z"         | "03:04:05"
+            code    | string | "ab   "                        | "ab"
+            """)
+    void aValueThatItsColumnWouldRoundIsRejected(String field, String type, String inexactValue, String exactValue) {
+        TableDefinition table = defineTable(ImmutableMap.of(
+                "id",
+                DataType.BIGINT,
+                "total",
+                DataType.ofNumeric(12, 2),
+                "totals",
+                DataType.ofArray(DataType.ofNumeric(12, 2)),
+                "weight",
+                DataType.DOUBLE,
+                "measure",
+                DataType.REAL,
+                "day",
+                DataType.DATE,
+                "clock",
+                DataType.TIME,
+                "code",
+                DataType.ofVarchar(2)));
+        String event = """
+                {"schema": {"fields": [{"field": "after", "fields": [{"field": "%1$s", "type": "%2$s"}]}]}, "payload": {"op": "c", "after": {"id": 1, "%1$s": %3$s}}}""";
+        DecodedBatch batch = decodeRecords(
+                table,
+                Stream.of(inexactValue, exactValue)
+                        .map(value -> createRecord(null, event.formatted(field, type, value)))
+                        .toList());
+
+        assertThat(getReasons(batch)).singleElement().asString().contains(field, "does not hold it exactly");
+        assertThat(applyChanges(batch)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"MicroTime, 66600000001, 18:30:00.000001", "Time, 1500, 00:00:01.5", "MicroTime, 86400000000, 24:00:00"
+    })
+    void aTimeOfDayFillsATimeColumn(String typeName, long value, String expectedText) {
+        String event = """
+                {"schema": {"fields": [{"field": "after", "fields": [{"field": "clock", "name": "io.debezium.time.%s"}]}]}, "payload": {"op": "c", "after": {"id": 1, "clock": %d}}}""";
+        DecodedBatch batch = decodeRecords(
+                defineTable(ImmutableMap.of("id", DataType.BIGINT, "clock", DataType.TIME)),
+                List.of(createRecord(null, event.formatted(typeName, value))));
+
+        assertThat(applyChanges(batch)).containsExactly(List.of(1L, parseValue(DataType.TIME, expectedText)));
     }
 
     @Test

@@ -18,6 +18,9 @@ import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.kafka.client.SourceOptions;
+import com.sonmar.kafka.debezium.apply.ColumnHistory;
+import com.sonmar.kafka.debezium.apply.SnapshotState;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.IdempotentPart;
@@ -106,6 +109,65 @@ class ProgressRegisterTest {
         commitBatch(first);
         assertRefused(second);
         assertThat(second.readProgress().orElseThrow().rejectedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aProgressOfFormatVersion3IsRead() {
+        Map<String, Object> column = Map.of(
+                "number",
+                1,
+                "name",
+                "id",
+                "type",
+                "bigint",
+                "version",
+                5,
+                "hasMissingValue",
+                false,
+                "isBackfilled",
+                false);
+        Map<String, Object> sourceTable = Map.of(
+                "fileNodesByRelation",
+                Map.of(7, 7),
+                "columns",
+                List.of(column),
+                "attachVersionsByPartition",
+                Map.of(),
+                "oldestTransactionId",
+                9);
+        services.registers()
+                .createRegister(
+                        task.getName(),
+                        Map.of(
+                                "formatVersion",
+                                3,
+                                "offsets",
+                                Map.of(0, 12),
+                                "leaderEpochs",
+                                Map.of(),
+                                "recordCount",
+                                12,
+                                "snapshots",
+                                SnapshotState.EMPTY,
+                                "sourceTable",
+                                sourceTable,
+                                "partialBatches",
+                                List.of()));
+
+        TaskProgress progress =
+                new ProgressRegister(task, services).readProgress().orElseThrow();
+
+        assertThat(progress.offsets()).isEqualTo(Map.of(0, 12L));
+        assertThat(progress.columns()).isEqualTo(ColumnHistory.EMPTY);
+        assertThat(progress.sourceTable())
+                .isEqualTo(new TableIdentity(
+                        Map.of(7L, 7L),
+                        List.of(new TableIdentity.SourceColumn(1, "id", "bigint", 5, false, false, Set.of())),
+                        Map.of(),
+                        9,
+                        null,
+                        Map.of()));
+        assertThat(new ProgressRegister(task, services).readProgress()).contains(progress);
     }
 
     /** The task has checked the catalog and decoded its batch when the statement arrives. */

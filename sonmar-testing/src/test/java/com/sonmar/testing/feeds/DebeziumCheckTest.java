@@ -15,6 +15,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
@@ -33,7 +34,9 @@ class DebeziumCheckTest extends KafkaFixture {
             {"connector.class": "io.debezium.connector.postgresql.PostgresConnector", "plugin.name": "pgoutput", "database.dbname": "postgres",
              "key.converter": "org.apache.kafka.connect.json.JsonConverter", "value.converter": "org.apache.kafka.connect.json.JsonConverter",
              "value.converter.replace.null.with.default": "false", "decimal.handling.mode": "string", "include.unknown.datatypes": "true",
-             "skipped.operations": "none", "event.converting.failure.handling.mode": "fail", "database.password": "connector-secret"}""";
+             "skipped.operations": "none", "event.converting.failure.handling.mode": "fail", "topic.prefix": "shop", "transforms": "route",
+             "transforms.route.type": "org.apache.kafka.connect.transforms.RegexRouter", "transforms.route.regex": "shop.public.(.*)",
+             "transforms.route.replacement": "$1", "database.password": "connector-secret"}""";
 
     private static PostgresOracle postgres;
     private static HttpServer connect;
@@ -90,17 +93,37 @@ class DebeziumCheckTest extends KafkaFixture {
         assertStaysStopped("replaced", "was replaced");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoredSourceWaitsUntilItIsCheckedOrDeclaredUnchecked(boolean isChecked) throws Exception {
+        String name = "stored_" + isChecked;
+        createTables(name, "id bigint PRIMARY KEY, total bigint");
+        createSource(name, ", paused = true");
+        StoredSources.writeDebeziumTask(queryText("SHOW sonmar.metadata_address"), name, Map.of());
+        broker.sendValues(name, 0, "{\"op\": \"c\", \"after\": {\"id\": 1}}");
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = false)");
+        waitUntilTrue(
+                "SELECT error LIKE '%checked = false%' AND record_count = 0 FROM sonmar.kafka_tasks WHERE source_name = '"
+                        + name + "'");
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET ("
+                + (isChecked ? formatCheckOptions(name) : "checked = false") + ")");
+        waitForRecords(name, 1);
+        assertThat(readStatus(name)).isEqualTo(isChecked ? "t streaming" : "f streaming");
+    }
+
     @Test
-    void aStoredSourceRunsUncheckedUntilItGetsTheAddresses() throws Exception {
-        createTables("stored", "id bigint PRIMARY KEY, total bigint");
-        createSource("stored", ", paused = true");
-        StoredSources.writeDebeziumTask(queryText("SHOW sonmar.metadata_address"), "stored", Map.of());
-        broker.sendValues("stored", 0, "{\"op\": \"c\", \"after\": {\"id\": 1}}");
-        cluster.execute("ALTER KAFKA SOURCE stored SET (paused = false)");
-        waitForRecords("stored", 1);
-        assertThat(readStatus("stored")).isEqualTo("f streaming");
-        cluster.execute("ALTER KAFKA SOURCE stored SET (" + formatCheckOptions("stored") + ")");
-        assertThat(readStatus("stored")).isEqualTo("t streaming");
+    void aStoredSourceStillReportsAColumnThatOnlyItsSnapshotHad() throws Exception {
+        createTables("unstreamed", "id bigint PRIMARY KEY, total bigint");
+        createSource("unstreamed", ", paused = true");
+        StoredSources.writeDebeziumTask(
+                queryText("SHOW sonmar.metadata_address"),
+                "unstreamed",
+                Map.of(
+                        "columns",
+                        Map.of("snapshotIds", List.of(1, 2), "streamedIds", List.of(1), "expectedIds", List.of(1, 2))));
+        broker.sendValues("unstreamed", 0, "{\"op\": \"c\", \"after\": {\"id\": 1}, \"source\": {\"lsn\": 1}}");
+        cluster.execute("ALTER KAFKA SOURCE unstreamed SET (paused = false, checked = false)");
+        waitUntilTrue("SELECT error LIKE '%[total]%' FROM sonmar.kafka_tasks WHERE source_name = 'unstreamed'");
     }
 
     @Test

@@ -104,7 +104,7 @@ class DebeziumSourceTest extends KafkaFixture {
         cluster.execute("CREATE TABLE stored (id bigint PRIMARY KEY, version bigint)");
         createSource("stored", ", paused = true");
         StoredSources.writeTwoDebeziumTasks(queryText("SHOW sonmar.metadata_address"), "stored");
-        setPaused("stored", false);
+        cluster.execute("ALTER KAFKA SOURCE stored SET (paused = false, checked = false)");
 
         waitForRecords("stored", 6);
         assertThat(queryText("SELECT id FROM stored ORDER BY id")).isEqualTo("2; 3; 4; 5");

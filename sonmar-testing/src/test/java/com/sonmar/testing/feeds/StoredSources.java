@@ -58,8 +58,7 @@ final class StoredSources {
 
     /** Makes a paused source a Debezium source of format version 2, whose one task also has {@code extraFields}. */
     static void writeDebeziumTask(String metadataAddress, String name, Map<String, Object> extraFields) {
-        Map<String, Object> progress = new HashMap<>(extraFields);
-        progress.putAll(Map.of(
+        Map<String, Object> progress = new HashMap<>(Map.of(
                 "formatVersion",
                 2,
                 "offsets",
@@ -68,6 +67,7 @@ final class StoredSources {
                 Map.of(),
                 "columns",
                 Map.of("snapshotIds", List.of())));
+        progress.putAll(extraFields);
         writeRegisters(metadataAddress, name, Map.of("format", "debezium"), _ -> List.of(progress));
     }
 

@@ -13,44 +13,23 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A connector's settings. They include its credentials, so only the values of the settings that this class names are ever quoted. */
 final class ConnectorConfig {
-    private static final String JSON_CONVERTER = "org.apache.kafka.connect.json.JsonConverter";
-
-    /** The REST API does not show a worker's defaults, so the connector must set its own converters. */
-    private static final List<Requirement> REQUIREMENTS = List.of(
-            new Requirement("connector.class", "", "io.debezium.connector.postgresql.PostgresConnector"),
-            new Requirement("plugin.name", "decoderbufs", "pgoutput"),
-            new Requirement("key.converter", "", JSON_CONVERTER),
-            new Requirement("key.converter.schemas.enable", "true", "true"),
-            new Requirement("value.converter", "", JSON_CONVERTER),
-            new Requirement("value.converter.schemas.enable", "true", "true"),
-            new Requirement("value.converter.replace.null.with.default", "true", "false"),
-            new Requirement("decimal.handling.mode", "precise", "string"),
-            new Requirement("include.unknown.datatypes", "false", "true"),
-            new Requirement("skipped.operations", "t", "none"),
-            new Requirement("snapshot.mode", "initial", "initial", "no_data"),
-            new Requirement("snapshot.select.statement.overrides", "", ""),
-            new Requirement("message.key.columns", "", ""),
-            new Requirement("extended.headers.enabled", "true", "true"),
-            new Requirement("errors.tolerance", "none", "none"),
-            new Requirement("event.processing.failure.handling.mode", "fail", "fail"),
-            new Requirement("event.converting.failure.handling.mode", "warn", "fail"));
+    private static final String REGEX_ROUTER = "org.apache.kafka.connect.transforms.RegexRouter";
 
     /** These neither change nor drop an event. */
-    private static final Set<String> ROUTING_TRANSFORMS = Set.of(
-            "org.apache.kafka.connect.transforms.RegexRouter", "io.debezium.transforms.partitions.PartitionRouting");
+    private static final Set<String> ROUTING_TRANSFORMS =
+            Set.of(REGEX_ROUTER, "io.debezium.transforms.partitions.PartitionRouting");
 
     private final JsonNode settings;
-
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Requirement(String name, String defaultValue, String... allowedValues) {}
 
     private ConnectorConfig(JsonNode settings) {
         this.settings = settings;
@@ -75,22 +54,48 @@ final class ConnectorConfig {
     /** Returns what must change so that the events show every change exactly. */
     List<String> listProblems() {
         List<String> problems = new ArrayList<>();
-        for (Requirement requirement : REQUIREMENTS) {
+        for (LosslessSettings.Requirement requirement : LosslessSettings.REQUIREMENTS) {
             String value = getSetting(requirement.name(), requirement.defaultValue());
             if (Stream.of(requirement.allowedValues()).noneMatch(value::equalsIgnoreCase)) {
-                String expected = requirement.allowedValues()[0];
-                problems.add(
-                        expected.isEmpty()
-                                ? "remove the connector's " + requirement.name()
-                                : "set the connector's " + requirement.name() + "=" + expected);
+                problems.add("set the connector's " + requirement.name() + "="
+                        + requirement.allowedValues()[0]);
             }
         }
+        streamNames()
+                .filter(name -> !LosslessSettings.isKnownName(name))
+                .forEach(
+                        name -> problems.add("remove the connector's " + name + ", which is not known to be lossless"));
         for (String transform : listItems("transforms")) {
-            if (!ROUTING_TRANSFORMS.contains(getSetting("transforms." + transform + ".type", ""))) {
+            if (!ROUTING_TRANSFORMS.contains(getTransformSetting(transform, "type"))) {
                 problems.add("remove the connector's transform \"" + transform + "\", which may change or drop events");
+            } else if (isRegexRouter(transform)
+                    && !getTransformSetting(transform, "predicate").isEmpty()) {
+                problems.add("remove the predicate of the connector's transform \"" + transform
+                        + "\", whose regex can select the topics");
             }
         }
         return problems;
+    }
+
+    /** Returns what must change so that the connector sends the snapshot and the changes of a table to {@code topic}. */
+    List<String> listCaptureProblems(String schema, String tableName, String topic) {
+        List<String> problems = new ArrayList<>();
+        Stream.of(
+                        findFilter("schema", schema),
+                        findFilter("table", tableName),
+                        findIncludeList("snapshot.include.collection.list", tableName))
+                .flatMap(Optional::stream)
+                .forEach(name -> problems.add("change the connector's " + name + ", which omits " + tableName));
+        String tableTopic = getTopic(schema, tableName.substring(schema.length() + 1));
+        if (!tableTopic.equals(topic)) {
+            problems.add("let the connector send %s to topic %s instead of %s".formatted(tableName, topic, tableTopic));
+        }
+        return problems;
+    }
+
+    /** Returns whether an {@code interval} arrives as microseconds, which count a month as 30.4375 days. */
+    boolean approximatesIntervals() {
+        return !getSetting("interval.handling.mode", "numeric").equalsIgnoreCase("string");
     }
 
     /** Returns whether a signal can request a blocking snapshot. */
@@ -118,20 +123,60 @@ final class ConnectorConfig {
         return getSetting("publication.name", "dbz_publication");
     }
 
-    /** Returns the setting that omits the column {@code SCHEMA.TABLE.COLUMN} from the events. */
-    Optional<String> findOmittingSetting(String column) {
-        if (matchesItem("column.exclude.list", column)) {
-            return Optional.of("column.exclude.list");
+    /** Returns the setting that omits the column {@code SCHEMA.TABLE.COLUMN} from the events, or changes its values. */
+    Optional<String> findLossySetting(String column) {
+        return findFilter("column", column)
+                .or(() -> streamNames()
+                        .map(LosslessSettings.COLUMN_MAPPING::matcher)
+                        .filter(name -> name.matches() && matchesItem(name.group(), column))
+                        .map(name -> "column." + name.group(1) + ".*")
+                        .findFirst());
+    }
+
+    /** Returns the include or exclude list of {@code kind} that omits {@code identifier}. */
+    private Optional<String> findFilter(String kind, String identifier) {
+        return Optional.of(kind + ".exclude.list")
+                .filter(name -> matchesItem(name, identifier))
+                .or(() -> findIncludeList(kind + ".include.list", identifier));
+    }
+
+    private Optional<String> findIncludeList(String name, String identifier) {
+        return listItems(name).isEmpty() || matchesItem(name, identifier) ? Optional.empty() : Optional.of(name);
+    }
+
+    private String getTopic(String schema, String table) {
+        String topic = String.join(getSetting("topic.delimiter", "."), getSetting("topic.prefix", ""), schema, table)
+                .replaceAll("[^\\w.-]", "_");
+        for (String transform : listItems("transforms")) {
+            if (isRegexRouter(transform)) {
+                Matcher matcher =
+                        Pattern.compile(getTransformSetting(transform, "regex")).matcher(topic);
+                topic = matcher.matches() ? matcher.replaceFirst(getTransformSetting(transform, "replacement")) : topic;
+            }
         }
-        return Optional.of("column.include.list")
-                .filter(name -> !listItems(name).isEmpty() && !matchesItem(name, column));
+        return topic;
+    }
+
+    private boolean isRegexRouter(String transform) {
+        return getTransformSetting(transform, "type").equals(REGEX_ROUTER);
+    }
+
+    private String getTransformSetting(String transform, String name) {
+        return getSetting("transforms." + transform + "." + name, "");
     }
 
     private boolean matchesItem(String name, String text) {
         return listItems(name).stream()
-                .anyMatch(item -> Pattern.compile(item, Pattern.CASE_INSENSITIVE)
+                .anyMatch(item -> Pattern.compile(item.replace("\\,", ","), Pattern.CASE_INSENSITIVE)
                         .matcher(text)
                         .matches());
+    }
+
+    /** Returns the names of the settings that have a value. */
+    private Stream<String> streamNames() {
+        return settings.propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(name -> !getSetting(name, "").isEmpty());
     }
 
     private List<String> listItems(String name) {

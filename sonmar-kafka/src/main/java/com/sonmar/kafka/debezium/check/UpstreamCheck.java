@@ -4,7 +4,6 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.ClientSecrets;
 import com.sonmar.kafka.client.SourceOptions;
-import com.sonmar.kafka.debezium.decode.DebeziumEvents;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -103,19 +102,23 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
             List<String> problems) {
         String url = options.findValue("database_url").orElseThrow();
         try (Connection connection = openConnection()) {
-            SourceTableCheck check = new SourceTableCheck(connection, connector, tableName);
-            problems.addAll(check.listProblems(table));
+            SourceTableCheck check = new SourceTableCheck(connection, connector, tableName, options.getTopic());
+            try {
+                problems.addAll(check.listProblems(table));
+            } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+                problems.add(
+                        "give the connector's lists and routers valid regular expressions, without a config provider");
+            }
             TableIdentity identity = check.readIdentity();
             if (previous != null) {
-                DebeziumEvents events = new DebeziumEvents(table);
                 identity = identity.inheritBackfills(previous);
-                Optional<String> change = identity.findRowChange(previous, name -> events.findColumn(name) != null);
+                Optional<String> change = identity.findRowChange(previous, table);
                 (change.isPresent()
                                 ? change
                                 : new PartitionCheck(connection, tableName).findRowChange(previous, identity))
                         .ifPresent(problems::add);
             }
-            return identity;
+            return identity.addColumnIds(table, options.ignoresUnknownFields());
         } catch (SQLException e) {
             throw SqlState.SYSTEM_ERROR.toException("cannot read the catalog of %s: %s", url, e.getMessage());
         }

@@ -4,6 +4,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.SourceStoppedException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ public final class UpstreamMonitor {
     private final UpstreamCheck check;
     private long startNanos = System.nanoTime() - INTERVAL.toNanos();
     private volatile UpstreamCheck.Result result = new UpstreamCheck.Result(null, null);
+    private volatile @Nullable String error;
 
     public UpstreamMonitor(UpstreamCheck check) {
         this.check = check;
@@ -37,9 +39,17 @@ public final class UpstreamMonitor {
         return identity;
     }
 
+    /** Returns why the table is not known to equal the source table, although the source may continue. */
+    public @Nullable String getError() {
+        return error;
+    }
+
     private void runCheck(TableDefinition table, @Nullable TableIdentity previous) {
         try {
             result = check.inspectSource(table, previous);
+            error = Optional.ofNullable(result.identity())
+                    .flatMap(identity -> identity.findUnmatchedColumn(table))
+                    .orElse(null);
         } catch (SonmarException e) {
             LOGGER.warn("Cannot check the source of {}: {}", check.options(), e.getMessage());
         }

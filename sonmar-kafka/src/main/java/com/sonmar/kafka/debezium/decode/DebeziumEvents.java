@@ -98,6 +98,34 @@ public final class DebeziumEvents {
                 record, findPrimaryKey(record.key(), record.value()), readPayload(valueReader, record.value()));
     }
 
+    /** Returns the names of the fields of the event's new row. */
+    public List<String> readFieldNames(byte @Nullable [] value) {
+        return ImmutableList.copyOf(
+                readPayload(valueReader, value).path("after").fieldNames());
+    }
+
+    /** Returns whether the old row of a delete event provably differs from the new row of a create event. */
+    public boolean deletesOtherRow(byte[] createValue, byte[] deleteValue, boolean isKeyUpdate) {
+        try {
+            ConnectJsonReader.Message create = valueReader.readMessage(createValue);
+            ConnectJsonReader.Message delete = valueReader.readMessage(deleteValue);
+            return create.schema().equals(delete.schema())
+                    && findImageSchema(delete.schema())
+                            .path("fields")
+                            .valueStream()
+                            .anyMatch(fieldSchema -> {
+                                String name = fieldSchema.path("field").asText();
+                                return OldValues.differsFromNewValue(
+                                        delete.payload().path("before").path(name),
+                                        create.payload().path("after").path(name),
+                                        fieldSchema,
+                                        isKeyUpdate);
+                            });
+        } catch (IOException | SonmarException e) {
+            return false;
+        }
+    }
+
     public JsonNode readKeySchema(byte[] key) {
         try {
             return keyReader.readMessage(key).schema();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -15,7 +16,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
@@ -55,7 +58,10 @@ final class DebeziumValues {
             return TextNode.valueOf(SPECIAL_NUMBERS.get(value.asText()));
         }
         try {
-            return schema == null ? convertWithoutSchema(column, value) : convertWithSchema(column, value, schema);
+            JsonNode converted =
+                    schema == null ? convertWithoutSchema(column, value) : convertWithSchema(column, value, schema);
+            ExactValues.checkValue(column.type(), converted, schema == null ? MissingNode.getInstance() : schema);
+            return converted;
         } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
             throw toError(column, value, String.valueOf(e.getMessage()));
         }
@@ -72,6 +78,10 @@ final class DebeziumValues {
                 formatTimestamp(value, ChronoUnit.MILLIS);
             case "io.debezium.time.MicroTimestamp" -> formatTimestamp(value, ChronoUnit.MICROS);
             case "io.debezium.time.NanoTimestamp" -> formatTimestamp(value, ChronoUnit.NANOS);
+            case "io.debezium.time.Time", "org.apache.kafka.connect.data.Time" ->
+                formatTimeOfDay(column, value, ChronoUnit.MILLIS);
+            case "io.debezium.time.MicroTime" -> formatTimeOfDay(column, value, ChronoUnit.MICROS);
+            case "io.debezium.time.NanoTime" -> formatTimeOfDay(column, value, ChronoUnit.NANOS);
             case "org.apache.kafka.connect.data.Decimal" ->
                 value.isNumber()
                         ? value
@@ -153,6 +163,18 @@ final class DebeziumValues {
                 .atStartOfDay()
                 .plus(getLong(value), unit)
                 .format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
+    }
+
+    /** A column of another type receives the number. */
+    private static JsonNode formatTimeOfDay(Column column, JsonNode value, ChronoUnit unit) {
+        if (column.type().kind() != TypeKind.TIME) {
+            return value;
+        }
+        Duration time = Duration.of(getLong(value), unit);
+        return TextNode.valueOf(
+                time.equals(Duration.ofDays(1))
+                        ? "24:00:00"
+                        : LocalTime.ofNanoOfDay(time.toNanos()).format(DateTimeFormatter.ISO_LOCAL_TIME));
     }
 
     private static JsonNode formatTime(String isoText) {

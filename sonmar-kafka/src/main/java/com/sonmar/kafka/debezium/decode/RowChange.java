@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param commitMillis the database's time of a streamed change; otherwise -1
  * @param connectorHash the hash of the connector's logical name; 0 if the event has none
  * @param runHash the hash of the ID that Debezium assigns to each start of a connector; 0 if the record has none
+ * @param fieldsHash the hash of the names of the new row's fields; 0 if the event has no such row
+ * @param transactionId PostgreSQL's; -1 if the event has none
+ * @param isKeyUpdate whether it is the delete or the create event of an update of the primary key
  */
 public record RowChange(
         int partition,
@@ -32,14 +36,18 @@ public record RowChange(
         long commitMillis,
         SnapshotMarker marker,
         int connectorHash,
-        int runHash) {
+        int runHash,
+        long fieldsHash,
+        long transactionId,
+        boolean isKeyUpdate) {
     private static final Set<String> ROW_OPERATIONS = Set.of("c", "r", "u", "d");
     private static final int SLICE_COUNT = 4;
     private static final int MIN_SLICE_RECORD_COUNT = 256;
 
     public enum Kind {
         SNAPSHOT_READ,
-        UPSERT,
+        CREATE,
+        UPDATE,
         DELETE,
         TOMBSTONE
     }
@@ -72,8 +80,9 @@ public record RowChange(
         String operation = event.path("op").asText();
         Kind kind = switch (operation) {
             case "r" -> Kind.SNAPSHOT_READ;
+            case "c" -> Kind.CREATE;
             case "d" -> Kind.DELETE;
-            default -> record.value() == null ? Kind.TOMBSTONE : Kind.UPSERT;
+            default -> record.value() == null ? Kind.TOMBSTONE : Kind.UPDATE;
         };
         JsonNode source = event.path("source");
         SourcePosition position = SourcePosition.parsePosition(source);
@@ -93,7 +102,11 @@ public record RowChange(
                 source.path("name").asText().hashCode(),
                 record.headers().lastHeader("__debezium.context.runId") instanceof Header runId
                         ? Arrays.hashCode(runId.value())
-                        : 0);
+                        : 0,
+                hashFieldNames(event.path("after")),
+                source.path("txId").asLong(-1),
+                record.headers().lastHeader("__debezium.oldkey") != null
+                        || record.headers().lastHeader("__debezium.newkey") != null);
     }
 
     public boolean removesRow() {
@@ -107,6 +120,14 @@ public record RowChange(
     /** Returns {@code PARTITION:OFFSET}. */
     public String formatOffset() {
         return partition + ":" + offset;
+    }
+
+    private static long hashFieldNames(JsonNode row) {
+        long hash = 0;
+        for (Map.Entry<String, JsonNode> field : row.properties()) {
+            hash = 1_000_003 * hash + field.getKey().hashCode();
+        }
+        return hash;
     }
 
     private static SnapshotMarker parseMarker(String marker) {

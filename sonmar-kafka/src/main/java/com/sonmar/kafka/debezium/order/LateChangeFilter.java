@@ -3,6 +3,7 @@ package com.sonmar.kafka.debezium.order;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.RangeReader;
@@ -38,9 +39,13 @@ public final class LateChangeFilter {
     private final TopicInspector inspector;
     private final RangeReader ranges;
     private final BooleanSupplier isCompacted;
+    private final boolean mayHaveDuplicateKeys;
     private final Map<Integer, PartitionHistory> historiesByPartition = new HashMap<>();
 
-    public LateChangeFilter(TopicInspector inspector, RangeReader ranges, BooleanSupplier isCompacted) {
+    /** @param mayHaveDuplicateKeys whether the source table is not known to have a key that is NOT DEFERRABLE */
+    public LateChangeFilter(
+            TopicInspector inspector, RangeReader ranges, BooleanSupplier isCompacted, boolean mayHaveDuplicateKeys) {
+        this.mayHaveDuplicateKeys = mayHaveDuplicateKeys;
         this.inspector = inspector;
         this.ranges = ranges;
         this.isCompacted = isCompacted;
@@ -77,6 +82,7 @@ public final class LateChangeFilter {
                     ? keys
                     : new KeyHistories(changes, startOffsets, partitions, lowerBound, events);
         }
+        keys.checkDuplicateKeys(records);
         var output = keys.selectRecords(records);
         int maxRecentCount = Math.ceilDiv(MAX_RECENT_CHANGE_COUNT, partitions.size());
         changes.forEach(change -> getHistory(change.partition()).addChange(change, maxRecentCount));
@@ -113,6 +119,7 @@ public final class LateChangeFilter {
         private final List<RowChange> changes;
         private final Map<Integer, Long> startOffsets;
         private final DebeziumEvents events;
+        private final DuplicateKeyCheck duplicates;
         private final Map<HashCode, LatestChangeFinder> findersByKey = new HashMap<>();
         private final Map<RowChange, LatestChangeFinder.Neighbors> neighborsByTombstone = new HashMap<>();
 
@@ -138,6 +145,8 @@ public final class LateChangeFilter {
             this.changes = changes;
             this.startOffsets = startOffsets;
             this.events = events;
+            duplicates = new DuplicateKeyCheck(
+                    mayHaveDuplicateKeys && partitions.size() == 1 ? changes : List.of(), startOffsets);
             changes.stream()
                     .map(RowChange::keyHash)
                     .filter(Objects::nonNull)
@@ -182,6 +191,22 @@ public final class LateChangeFilter {
                             .toList());
         }
 
+        /** Throws if a delete event would remove another row than its own. */
+        void checkDuplicateKeys(List<ConsumerRecord<byte[], byte[]>> records) {
+            Supplier<Map<Long, ConsumerRecord<byte[], byte[]>>> recordsByOffset =
+                    Suppliers.memoize(() -> Maps.uniqueIndex(records, ConsumerRecord::offset));
+            Optional<RowChange> delete = duplicates.findDelete(
+                    events,
+                    change -> Optional.ofNullable(recordsByOffset.get().get(change.offset()))
+                            .or(() -> ranges.findLastRecord(change.partition(), change.offset(), change.offset() + 1)));
+            // Another partition, even one that the task does not read yet, may still receive earlier events of the key.
+            if (delete.isPresent() && inspector.describeTopic().partitionCount() == 1) {
+                throw SourceStoppedException.requireReload(
+                        "the source table had two rows with the key of the delete at offset %s, as a DEFERRABLE primary key allows",
+                        delete.get().formatOffset());
+            }
+        }
+
         /** Omits the records that follow their key's latest change, such as a delete's tombstone. */
         List<ConsumerRecord<byte[], byte[]>> selectRecords(List<ConsumerRecord<byte[], byte[]>> records) {
             Map<HashCode, RowChange> latestByKey = new HashMap<>();
@@ -208,6 +233,7 @@ public final class LateChangeFilter {
 
         /** Takes a partition's changes in descending order. */
         private void visitChange(RowChange change) {
+            duplicates.addChange(change);
             if (visitedTombstone != null && visitedTombstone.offset() == change.offset() + 1) {
                 tombstonesWithoutGap.add(visitedTombstone);
             }

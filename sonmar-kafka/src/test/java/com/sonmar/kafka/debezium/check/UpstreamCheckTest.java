@@ -1,5 +1,6 @@
 package com.sonmar.kafka.debezium.check;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,6 +112,22 @@ class UpstreamCheckTest {
             column.exclude.list=public.orders.no.*         | column "note"
             column.include.list=public.orders.id           | column "note"
             database.dbname=other                          | database_url
+            time.precision.mode=connect                    | time.precision.mode=adaptive
+            slot.drop.on.stop=true                         | slot.drop.on.stop=false
+            producer.override.acks=0                       | producer.override.acks=all
+            converters=custom                              | remove the connector's converters
+            post.processors=reselect                       | remove the connector's post.processors
+            slot.stream.params=origin=none                 | remove the connector's slot.stream.params
+            setting.of.a.later.release=true                | remove the connector's setting.of.a.later.release
+            table.include.list=public.order,public.other   | table.include.list, which omits public.orders
+            table.exclude.list=public.ORD.*                | table.exclude.list, which omits
+            schema.include.list=other                      | schema.include.list, which omits
+            schema.exclude.list=public                     | schema.exclude.list, which omits
+            snapshot.include.collection.list=public.other  | snapshot.include.collection.list, which omits
+            table.include.list=${file:/etc/tables:names}   | valid regular expressions
+            column.truncate.to.5.chars=public.orders.note  | column.truncate.* omits or changes it
+            column.mask.hash.MD5.with.salt.connector-secret=.*note | column.mask.* omits or changes it
+            topic.delimiter=_                              | instead of shop_public_orders
             topic.prefix=other                             | source_table
             publication.name=other                         | publication other
             """)
@@ -133,11 +150,96 @@ class UpstreamCheckTest {
             ALTER PUBLICATION dbz_publication SET (publish = 'insert, update')            | publication
             ALTER PUBLICATION dbz_publication SET TABLE orders WHERE (id > 0)             | publication
             ALTER PUBLICATION dbz_publication SET TABLE orders (id)                       | publication
+            CREATE TABLE child () INHERITS (orders)                                       | NO INHERIT
+            ALTER TABLE orders ALTER note TYPE interval USING NULL                        | interval.handling.mode=string
             DROP TABLE orders                                                             | no table public.orders
             """)
     void aTableThatLosesChangesIsNamed(String sql, String expectedProblem) throws Exception {
         executeSql(sql);
         assertThat(findProblems(Map.of())).contains(expectedProblem).doesNotContain(";");
+    }
+
+    @Test
+    void settingsThatKeepTheCopiedColumnsAreAccepted() throws Exception {
+        setSettings("""
+                name=shop
+                tasks.max=1
+                heartbeat.interval.ms=1000
+                converters=
+                table.include.list=public.other, public.ord.*
+                snapshot.include.collection.list=public.orders
+                column.mask.with.8.chars=public.orders.unused,public.other.note
+                transforms=route
+                transforms.route.type=org.apache.kafka.connect.transforms.RegexRouter
+                transforms.route.regex=shop.public.(.*)
+                transforms.route.replacement=copies-$1""");
+        assertThat(findProblems(Map.of("topic", "copies-orders", "source_table", "public.orders")))
+                .isEmpty();
+        assertThat(findProblems(Map.of())).contains("instead of copies-orders");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            status    | ALTER TYPE status RENAME VALUE 'new' TO 'open'             | enum label
+            status[]  | ALTER TYPE status RENAME VALUE 'new' TO 'open'             | enum label
+            statuses  | ALTER TYPE status RENAME VALUE 'new' TO 'open'             | enum label
+            pair      | ALTER TYPE status RENAME VALUE 'new' TO 'open'             | enum label
+            pair      | ALTER TYPE pair ADD ATTRIBUTE third integer                | composite type
+            pair      | ALTER TYPE pair DROP ATTRIBUTE second                      | composite type
+            pair      | ALTER TYPE pair RENAME ATTRIBUTE second TO other           | ``
+            status    | ALTER TYPE status ADD VALUE 'sent' BEFORE 'new'            | ``
+            text      | ALTER TYPE status RENAME VALUE 'new' TO 'open'             | ``
+            text      | ALTER PUBLICATION dbz_publication DROP TABLE orders; ALTER PUBLICATION dbz_publication ADD TABLE orders | publication
+            text      | ALTER PUBLICATION dbz_publication SET (publish = 'insert'); ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, delete, truncate') | publication
+            text      | CREATE TABLE other (id int); ALTER PUBLICATION dbz_publication SET TABLE orders, other | ``
+            """)
+    void ddlOutsideTheTableIsDetected(String type, String sql, String expectedProblem) throws Exception {
+        executeSql("""
+                CREATE TYPE status AS ENUM ('new'); CREATE DOMAIN statuses status[]; CREATE TYPE pair AS (first status, second integer);
+                ALTER TABLE orders ALTER note TYPE %s USING NULL, ALTER unused TYPE status USING NULL""".formatted(type));
+        UpstreamCheck check = createCheck(Map.of());
+        TableIdentity identity = check.checkSource(TABLE);
+        executeSql(sql);
+        String problems = Objects.toString(check.inspectSource(TABLE, identity).problems(), "");
+        assertThat(problems).contains(expectedProblem);
+        assertThat(problems.isEmpty()).as(problems).isEqualTo(expectedProblem.isEmpty());
+    }
+
+    @Test
+    void aColumnThatHasMissedValuesIsDetectedOnceItIsCopied() {
+        TableDefinition keysOnly = TABLE.withColumns(TABLE.columns().subList(0, 1));
+        UpstreamCheck rejecting = createCheck(Map.of());
+        assertThat(rejecting
+                        .inspectSource(TABLE, rejecting.checkSource(keysOnly))
+                        .problems())
+                .isNull();
+        UpstreamCheck ignoring = createCheck(Map.of("unknown_fields", "ignore"));
+        assertThat(ignoring.inspectSource(TABLE, ignoring.checkSource(keysOnly)).problems())
+                .contains("\"note\"", "earlier values");
+        TableDefinition replaced =
+                TABLE.withColumns(List.of(TABLE.columns().getFirst(), new Column(3, "note", DataType.TEXT, true)));
+        assertThat(rejecting
+                        .inspectSource(replaced, rejecting.checkSource(TABLE))
+                        .problems())
+                .contains("\"note\"", "earlier values");
+    }
+
+    @Test
+    void aRenamedSourceColumnIsReportedUntilItsCopyIsRenamed() throws Exception {
+        UpstreamCheck check = createCheck(Map.of("unknown_fields", "ignore"));
+        TableIdentity identity = check.checkSource(TABLE);
+        executeSql("ALTER TABLE orders RENAME note TO remark");
+        UpstreamCheck.Result result = check.inspectSource(TABLE, identity);
+        assertThat(result.problems()).isNull();
+        assertThat(requireNonNull(result.identity()).findUnmatchedColumn(TABLE).orElseThrow())
+                .contains("\"note\"");
+
+        TableDefinition renamed = TABLE.withColumns(
+                List.of(TABLE.columns().getFirst(), TABLE.columns().getLast().withName("remark")));
+        result = check.inspectSource(renamed, result.identity());
+        assertThat(result.problems()).isNull();
+        assertThat(requireNonNull(result.identity()).findUnmatchedColumn(renamed))
+                .isEmpty();
     }
 
     @Test
@@ -152,9 +254,9 @@ class UpstreamCheckTest {
         executeSql("""
                 CREATE TABLE parts (id bigint PRIMARY KEY, note text) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT;
                 ALTER PUBLICATION dbz_publication SET TABLE parts; ALTER PUBLICATION dbz_publication SET (publish_via_partition_root = true)""");
-        assertThat(findProblems(Map.of("source_table", "public.parts"))).contains("REPLICA IDENTITY FULL");
+        assertThat(findProblems(Map.of("topic", "shop.public.parts"))).contains("REPLICA IDENTITY FULL");
         executeSql("ALTER TABLE part REPLICA IDENTITY FULL");
-        assertThat(findProblems(Map.of("source_table", "public.parts"))).isEmpty();
+        assertThat(findProblems(Map.of("topic", "shop.public.parts"))).isEmpty();
     }
 
     @ParameterizedTest
@@ -240,7 +342,7 @@ class UpstreamCheckTest {
                 CREATE TABLE part PARTITION OF parts FOR VALUES FROM (0) TO (10);
                 ALTER PUBLICATION dbz_publication SET TABLE parts; ALTER PUBLICATION dbz_publication SET (publish_via_partition_root = true)""");
         executeSql(setupSql);
-        UpstreamCheck check = createCheck(Map.of("source_table", "public.parts"));
+        UpstreamCheck check = createCheck(Map.of("topic", "shop.public.parts"));
         TableIdentity identity = check.checkSource(TABLE);
         executeSql(sql);
         return Objects.toString(check.inspectSource(TABLE, identity).problems(), "");

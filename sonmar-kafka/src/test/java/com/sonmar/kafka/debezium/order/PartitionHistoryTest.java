@@ -27,7 +27,10 @@ class PartitionHistoryTest {
                             -1,
                             RowChange.SnapshotMarker.MIDDLE,
                             0,
-                            0),
+                            0,
+                            0,
+                            -1,
+                            false),
                     10);
         }
         List<RowChange> visited = new ArrayList<>();
