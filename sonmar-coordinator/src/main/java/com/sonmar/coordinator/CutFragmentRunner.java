@@ -251,7 +251,8 @@ record CutFragmentRunner(
                         fragment.bounds(),
                         fragment.context(),
                         fragment.stages(),
-                        new FragmentOutput.TopN(topN.expressions(), topN.keys(), topN.count(), true, minTime));
+                        new FragmentOutput.TopN(
+                                topN.expressions(), topN.outputCount(), topN.keys(), topN.count(), true, minTime));
                 return workers.scan(table, bounded, splits, WorkerProtocol.ScanPurpose.QUERY, budget);
             }
 

@@ -13,6 +13,7 @@ import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
@@ -23,7 +24,25 @@ import java.util.stream.IntStream;
 record RowListView(Fragment fragment, FragmentOutput.TopN topN) {
     /** A group would give one value to rows that differ only as 1.0 and 1.00 do. */
     boolean isSupported() {
-        return topN.expressions().stream().noneMatch(RetractableAggregation::isAmbiguous);
+        return topN.expressions().stream().noneMatch(RetractableAggregation::isAmbiguous) && !readsRowIdentity();
+    }
+
+    /** Returns whether a stage or an output reads the row identity, which the view lacks. */
+    private boolean readsRowIdentity() {
+        int column = fragment.columns().indexOf(HiddenColumn.ROW_IDENTITY.getIndex());
+        for (Stage stage : fragment.stages()) {
+            Expression condition = switch (stage) {
+                case Stage.Filter filter -> filter.predicate();
+                case Stage.Join join -> join.condition();
+            };
+            if (column >= 0 && Expressions.getReferencedColumns(condition).get(column)) {
+                return true;
+            }
+            column = stage.outputColumns().indexOf(column);
+        }
+        return column >= 0
+                && ColumnMapping.findColumns(topN.expressions().subList(0, topN.outputCount()))
+                        .get(column);
     }
 
     /** Returns the aggregation of the rows from {@code minTime} on. The time replaces the row identity, which is wide and only breaks ties. */

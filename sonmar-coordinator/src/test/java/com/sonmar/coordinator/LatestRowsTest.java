@@ -8,6 +8,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -19,6 +20,7 @@ import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -26,6 +28,8 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The span that one execution stores must not keep a user with a scan limit from reading the last second. */
 class LatestRowsTest {
@@ -40,6 +44,7 @@ class LatestRowsTest {
             0);
     private static final FragmentOutput.TopN TOP_N = new FragmentOutput.TopN(
             List.of(new Expression.ColumnReference(0, DataType.TIMESTAMPTZ)),
+            1,
             List.of(new SortKey(0, true, true)),
             1,
             true,
@@ -84,6 +89,28 @@ class LatestRowsTest {
         assertThatThrownBy(() -> findRows(1, new FixedSource(true, true))).hasMessageContaining("whole table");
 
         assertThat(findRows(1, new FixedSource(true, true))).hasSize(1);
+    }
+
+    /** The view has the time in place of the identity, which may therefore only break ties. */
+    @ParameterizedTest
+    @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
+    void viewSuppliesNoRowIdentity(int outputCount, boolean filtersByIdentity, boolean isSupported) {
+        List<Expression> columns = ColumnMapping.createReferences(List.of(DataType.TIMESTAMPTZ, DataType.BIGINT), 0);
+        FragmentOutput.TopN topN = new FragmentOutput.TopN(
+                columns,
+                outputCount,
+                List.of(new SortKey(0, true, true), new SortKey(1, false, false)),
+                1,
+                true,
+                Long.MIN_VALUE);
+        Fragment fragment = new Fragment(
+                TABLE,
+                List.of(0, HiddenColumn.ROW_IDENTITY.getIndex()),
+                ScanBounds.ALL,
+                new EvaluationContext(NOW_MICROS, "UTC", "cut"),
+                List.of(new Stage.Filter(new Expression.IsNull(columns.get(filtersByIdentity ? 1 : 0)), List.of(0, 1))),
+                topN);
+        assertThat(new RowListView(fragment, topN).isSupported()).isEqualTo(isSupported);
     }
 
     private List<Batch> findRows(long excludedCode, LatestRows.Source source) {

@@ -77,7 +77,7 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
                 ? catchFailure(() -> MirroredInput.read(
                                 node.input(), new ViewLeaf.Rows(sort.input(), List.of(), false), plans, runner)
                         .map(rows -> PipelineRelation.of(
-                                rows.reader().apply(rows.version().filterRows(Expressions.TRUE)))))
+                                rows.readGroups(rows.version().filterRows(Expressions.TRUE), runner))))
                 : Optional.empty();
     }
 
@@ -203,8 +203,7 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
                     .map(version -> new DerivedQuery(
                                     separated.createPlan(),
                                     Lists.concatenate(
-                                            List.of(new MirroredInput(
-                                                    version, PlanNode.Values.SINGLE_ROW, false, separated::readGroups)),
+                                            List.of(new MirroredInput(version, separated.createReader(), plans)),
                                             sides),
                                     constants,
                                     separated.getKeyCount(),

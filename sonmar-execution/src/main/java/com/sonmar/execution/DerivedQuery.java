@@ -19,7 +19,6 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.execution.plan.ColumnMapping;
-import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -49,15 +48,14 @@ record DerivedQuery(
     private static final Expression PLACEHOLDER = new Expression.Parameter(0, DataType.BOOLEAN);
 
     /** What the states of one panel share. The plan has a placeholder for each moving condition, and for each other moving time. */
-    private record StateKey(
-            DerivedPlan plan, List<Long> mirrorIds, List<PlanNode> operators, List<Boolean> duplicateOmissions) {}
+    private record StateKey(DerivedPlan plan, List<Long> mirrorIds, List<MirrorReader> readers) {}
 
     /** What a state is a function of, beside its key. */
     private record StateVersion(
             DerivedPlan plan, List<Expression> movingConditions, List<Integer> versionNumbers, FixedParts fixedParts) {}
 
     /** A state starts over when one of these changes. {@code shape} has a placeholder for each moving condition. */
-    private record FixedParts(DerivedPlan shape, List<PlanNode> operators, List<HashCode> constantDigests) {}
+    private record FixedParts(DerivedPlan shape, List<MirrorReader> readers, List<HashCode> constantDigests) {}
 
     /** Guarded by its lock. It has a version only while the table is consistent. */
     private static final class State {
@@ -87,21 +85,19 @@ record DerivedQuery(
         MovingTimes times = new MovingTimes(runner.getContext().nowMicros(), -1);
         List<Expression> conditions = new ArrayList<>();
         DerivedPlan shape = plan.rewriteExpressions(expression -> replaceConditions(expression, times, conditions));
-        List<PlanNode> operators = Transforms.mapList(inputs, MirroredInput::operators);
+        List<MirrorReader> readers = Transforms.mapList(inputs, MirroredInput::reader);
         StateKey key = new StateKey(
                 shape.rewriteExpressions(expression -> removeTimes(expression, times)),
                 Transforms.mapList(inputs, input -> input.version().mirror().getId()),
                 Transforms.mapList(
-                        operators,
-                        node -> Plans.rewriteExpressions(node, expression -> removeTimes(expression, times))),
-                Transforms.mapList(inputs, MirroredInput::omitsDuplicates));
+                        readers, reader -> reader.rewriteExpressions(expression -> removeTimes(expression, times))));
         StateVersion version = new StateVersion(
                 plan,
                 conditions,
                 Transforms.mapList(inputs, input -> input.version().number()),
                 new FixedParts(
                         shape,
-                        operators,
+                        readers,
                         Transforms.mapList(
                                 constants, rows -> Hashing.sha256().hashBytes(BatchCodec.encodeTransient(rows)))));
         State state = mirrors.getOrCreateState(key, State.class, State::new);
@@ -192,7 +188,7 @@ record DerivedQuery(
         if (groups.rowCount() == 0) {
             return List.of();
         }
-        Pipeline pipeline = inputs.getFirst().reader().apply(groups);
+        Pipeline pipeline = inputs.getFirst().readGroups(groups, runner);
         List<Expression> columns = new ArrayList<>(pipeline.outputs());
         for (DerivedPlan.Step step : version.plan.steps()) {
             if (step.side() instanceof DerivedPlan.Side side) {

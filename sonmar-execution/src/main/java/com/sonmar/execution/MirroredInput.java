@@ -2,7 +2,6 @@ package com.sonmar.execution;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -11,16 +10,9 @@ import com.sonmar.execution.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
-/**
- * One input of a {@link DerivedPlan} at a query's cut: a mirror of a view, and the operators that turn its groups into rows.
- *
- * @param operators with {@code omitsDuplicates} and the mirror, these determine {@code reader}
- * @param reader returns the rows for the states of some whole partitions
- */
-record MirroredInput(
-        ViewMirror.Version version, PlanNode operators, boolean omitsDuplicates, Function<Batch, Pipeline> reader) {
+/** One input of a {@link DerivedPlan} at a query's cut: a mirror of a view, and the {@code reader} that turns its groups into rows. */
+record MirroredInput(ViewMirror.Version version, MirrorReader reader, SubplanRunner plans) {
     /** Returns nothing unless a view has the rows of {@code leaf}, which is a part of {@code plan}. */
     static Optional<MirroredInput> read(PlanNode plan, ViewLeaf leaf, SubplanRunner plans, PipelineRunner runner) {
         PipelineRelation source = plans.executeNode(leaf.getSource());
@@ -34,25 +26,23 @@ record MirroredInput(
                 || Iterables.any(Iterables.concat(branch.getConjuncts(), output.listExpressions()), times::isMoving)) {
             return Optional.empty();
         }
-        RetractableAggregation aggregation = new RetractableAggregation(output);
-        PlanNode operators = Plans.replaceNode(
-                plan, leaf.getNode(), new PlanNode.Values(leaf.getNode().getOutputTypes(), List.of()));
-        boolean omitsDuplicates = leaf instanceof ViewLeaf.Rows rows && rows.omitsDuplicates();
-        return runner.refreshMirror(branch, output)
-                .map(version -> new MirroredInput(
-                        version,
-                        operators,
-                        omitsDuplicates,
-                        states -> Iterables.getOnlyElement(plans.executeNode(Plans.replaceNode(
-                                        plan,
-                                        leaf.getNode(),
-                                        leaf.createRows(branch, aggregation, states, runner.getBudget())))
-                                .branches())));
+        MirrorReader reader = new MirrorReader(
+                leaf.createDecoder(),
+                Plans.replaceNode(
+                        plan,
+                        leaf.getNode(),
+                        MirrorReader.createPlaceholder(leaf.getNode().getOutputTypes())));
+        return runner.refreshMirror(branch, output).map(version -> new MirroredInput(version, reader, plans));
     }
 
-    /** Returns the rows of {@link #reader}, in no particular order. */
+    /** Returns the rows for the {@code states} of some whole partitions. */
+    Pipeline readGroups(Batch states, PipelineRunner runner) {
+        return reader.readGroups(version.mirror(), states, plans, runner.getBudget());
+    }
+
+    /** Returns the rows of {@link #readGroups}, in no particular order. */
     Batch readRows(Batch states, PipelineRunner runner) {
-        Pipeline rows = reader.apply(states);
+        Pipeline rows = readGroups(states, runner);
         List<Batch> batches = new ArrayList<>();
         runner.runBranches(PipelineRelation.of(rows), _ -> new FragmentOutput.Rows(rows.outputs()), batches::add);
         return Batch.concatenate(ColumnMapping.getTypes(rows.outputs()), batches);

@@ -60,6 +60,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
             case FragmentOutput.TopN topN ->
                 new FragmentOutput.TopN(
                         Plans.rewriteAll(topN.expressions(), rewriter),
+                        topN.outputCount(),
                         topN.keys(),
                         topN.count(),
                         topN.orderedByTime(),

@@ -51,7 +51,8 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
                         branch,
                         varyingKeys.getFirst(),
                         expressions.get(varyingKeys.getFirst().column()));
-        return new FragmentOutput.TopN(expressions, varyingKeys, limit, orderedByTime, Long.MIN_VALUE);
+        return new FragmentOutput.TopN(
+                expressions, branch.outputs().size(), varyingKeys, limit, orderedByTime, Long.MIN_VALUE);
     }
 
     /** Returns the relation's rows and order over a source whose columns have this layout. */

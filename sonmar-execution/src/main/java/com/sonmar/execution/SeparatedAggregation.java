@@ -1,8 +1,6 @@
 package com.sonmar.execution;
 
 import com.google.common.collect.Iterables;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.AggregateFunction;
@@ -18,6 +16,7 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.numeric.Numerics;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -86,7 +85,7 @@ final class SeparatedAggregation {
                 Discriminators.appendTo(viewKeys), Lists.concatenate(termSums, mergedCalls), null);
     }
 
-    /** Returns the plan over the view's groups. The driver's columns are those of {@link #readGroups}. */
+    /** Returns the plan over the view's groups. The driver's columns are those of {@link #createReader}. */
     DerivedPlan createPlan() {
         RetractableAggregation view = new RetractableAggregation(createViewOutput());
         int driverColumnCount = getKeyCount() + termSums.size() + 1;
@@ -111,22 +110,13 @@ final class SeparatedAggregation {
         return viewKeys.size();
     }
 
-    /** Returns the keys, the term sums and the index of each of the view's {@code states}. */
-    Pipeline readGroups(Batch states) {
-        RetractableAggregation view = new RetractableAggregation(createViewOutput());
-        List<Vector> columns = new ArrayList<>(states.columns().subList(0, getKeyCount()));
+    /** Returns the reader of the keys, the term sums and the index of each of the view's groups. */
+    MirrorReader createReader() {
         List<DataType> types = new ArrayList<>(ColumnMapping.getTypes(viewKeys));
-        for (int index = 0; index < termSums.size(); index++) {
-            columns.add(view.computeResults(states, index));
-            types.add(DataType.NUMERIC);
-        }
-        // A local source appends the row number.
+        types.addAll(Collections.nCopies(termSums.size(), DataType.NUMERIC));
         types.add(DataType.BIGINT);
-        return new Pipeline(
-                Source.Local.of(new Batch(columns, states.rowCount())),
-                List.of(),
-                ColumnMapping.createReferences(types, 0),
-                List.of());
+        return new MirrorReader(
+                new GroupDecoder.IndexedSums(getKeyCount(), termSums.size()), MirrorReader.createPlaceholder(types));
     }
 
     private void addStep(DerivedPlan.Step step) {

@@ -74,6 +74,16 @@ record TopRowsView(
         return new TopRowsView(sort, partitionColumns, order, rankKeyCount, limit.rankLimit());
     }
 
+    /** Returns a view that is equal for all plans whose rows {@link #expandRows} computes alike. */
+    TopRowsView withoutInput() {
+        return new TopRowsView(
+                new PlanNode.Sort(MirrorReader.createPlaceholder(sort.getOutputTypes()), sort.keys()),
+                partitionColumns,
+                order,
+                rankKeyCount,
+                limit);
+    }
+
     /** Returns the aggregation over {@code branch}, which has the input rows of {@link #sort}. */
     FragmentOutput.PartialAggregate createOutput(Pipeline branch) {
         boolean keepsNewestRows = !order.isEmpty()

@@ -1,21 +1,14 @@
 package com.sonmar.execution;
 
-import com.google.common.primitives.Ints;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.aggregate.RetractableAggregation;
-import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.FragmentOutput;
-import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.Discriminators;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +30,8 @@ sealed interface ViewLeaf {
     /** Returns the view's aggregation over {@code branch}, which has the rows of {@link #getSource}. */
     FragmentOutput.PartialAggregate createOutput(Pipeline branch, EvaluationContext context);
 
-    /** Returns the rows of {@link #getNode} for some {@code states} of the view. */
-    PlanNode createRows(Pipeline branch, RetractableAggregation aggregation, Batch states, MemoryBudget budget);
+    /** Returns what turns the view's groups into the rows of {@link #getNode}. */
+    GroupDecoder createDecoder();
 
     /** Table rows, of which each distinct one is a group. With {@code omitsDuplicates}, it is supplied only once. */
     record Rows(PlanNode node, List<Expression> keys, boolean omitsDuplicates) implements ViewLeaf {
@@ -58,24 +51,8 @@ sealed interface ViewLeaf {
         }
 
         @Override
-        public PlanNode createRows(
-                Pipeline branch, RetractableAggregation aggregation, Batch states, MemoryBudget budget) {
-            Batch rows = Batches.sliceColumns(states, 0, branch.outputs().size());
-            long[] counts = ((LongVector) states.getColumn(aggregation.getRowCountColumn())).values();
-            long totalCount = omitsDuplicates
-                    ? rows.rowCount()
-                    : Arrays.stream(counts, 0, rows.rowCount()).sum();
-            if (totalCount > rows.rowCount()) {
-                budget.createReservation()
-                        .resize(totalCount * (Integer.BYTES + Batches.getFlatSizeInBytes(rows) / rows.rowCount()));
-                int[] repeated = new int[Ints.saturatedCast(totalCount)];
-                for (int row = 0, end = 0; row < rows.rowCount(); row++) {
-                    Arrays.fill(repeated, end, end + (int) counts[row], row);
-                    end += (int) counts[row];
-                }
-                rows = rows.select(repeated, repeated.length);
-            }
-            return SubplanRunner.createLeaf(rows, node.getOutputTypes());
+        public GroupDecoder createDecoder() {
+            return new GroupDecoder.Keys(omitsDuplicates);
         }
     }
 
@@ -103,11 +80,8 @@ sealed interface ViewLeaf {
         }
 
         @Override
-        public PlanNode createRows(
-                Pipeline branch, RetractableAggregation aggregation, Batch states, MemoryBudget budget) {
-            return new PlanNode.Sort(
-                    SubplanRunner.createLeaf(aggregation.computeResults(states), node.getOutputTypes()),
-                    RowSorter.createAscendingKeys(node.groupKeys().size()));
+        public GroupDecoder createDecoder() {
+            return new GroupDecoder.Results(node.groupKeys().size());
         }
     }
 
@@ -129,11 +103,8 @@ sealed interface ViewLeaf {
         }
 
         @Override
-        public PlanNode createRows(
-                Pipeline branch, RetractableAggregation aggregation, Batch states, MemoryBudget budget) {
-            return SubplanRunner.createLeaf(
-                    view.expandRows(aggregation.computeResults(states)),
-                    view.sort().getOutputTypes());
+        public GroupDecoder createDecoder() {
+            return new GroupDecoder.RankedRows(view.withoutInput());
         }
     }
 

@@ -33,6 +33,7 @@ import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CachePeers;
@@ -418,7 +419,7 @@ public final class TableFixture implements AutoCloseable {
 
     private List<List<Object>> runQuery(
             String sql, long nowMicros, Positions positions, BiFunction<TableCut, Fragment, List<Batch>> runner) {
-        FragmentRunner fragments = new FragmentRunner() {
+        return runPlan(planQuery(sql), nowMicros, new FragmentRunner() {
             @Override
             public BatchStream run(Fragment fragment) {
                 return BatchStream.of(
@@ -427,15 +428,26 @@ public final class TableFixture implements AutoCloseable {
 
             @Override
             public long estimateRowCount(TableDefinition table, ScanBounds bounds) {
-                return table.name().equals("stores") ? 10 : 1_000_000;
+                return getEstimatedRowCount(table);
             }
-        };
+        });
+    }
+
+    static long getEstimatedRowCount(TableDefinition table) {
+        return table.name().equals("stores") ? 10 : 1_000_000;
+    }
+
+    PlanNode planQuery(String sql) {
+        return ((BoundStatement.Query) planStatement(sql)).plan();
+    }
+
+    static List<List<Object>> runPlan(PlanNode plan, long nowMicros, FragmentRunner fragments) {
         return new PlanExecutor(
                         fragments,
                         (_, _) -> List.of(),
                         new EvaluationContext(nowMicros, "UTC", "cut"),
                         MEMORY_LIMIT_BYTES)
-                .execute(((BoundStatement.Query) planStatement(sql)).plan()).readAll().stream()
+                .execute(plan).readAll().stream()
                         .flatMap(batch -> IntStream.range(0, batch.rowCount())
                                 .mapToObj(row -> batch.columns().stream()
                                         .map(column -> column.getObject(row))

@@ -24,6 +24,8 @@ import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +59,9 @@ class PlannerTest {
             SELECT 7, 7 | SELECT 7, 8
             SELECT 7::numeric(5,1) | SELECT 7::numeric(5,2)
             SELECT * FROM stores ORDER BY 1 | SELECT * FROM stores ORDER BY 2
+            SELECT 'a', 'b' ORDER BY 1 COLLATE "C" | SELECT 'a', 'b' ORDER BY 2 COLLATE "C"
+            SELECT name, name FROM stores GROUP BY 1 COLLATE "C" | SELECT name, name FROM stores GROUP BY 2 COLLATE "C"
+            SELECT DISTINCT ON (1 COLLATE "C") 'a', 'b' | SELECT DISTINCT ON (2 COLLATE "C") 'a', 'b'
             SELECT extract('day' FROM now()) | SELECT extract('hour' FROM now())
             SELECT user | SELECT 1 "user"
             """)
@@ -64,6 +69,30 @@ class PlannerTest {
         database.plan(first);
         assertThat(database.plan(second)).isEqualTo(new TestDatabase(new Planner()).plan(second));
         assertThat(planner.getCacheMissCount()).isEqualTo(2);
+    }
+
+    /** Each statement is planned before a copy in which one integer is greater. */
+    @ParameterizedTest
+    @ValueSource(strings = {"queries.sql", "analytics.sql", "subqueries.sql", "expressions.sql"})
+    void cachedPlanEqualsNewPlanAfterOneLiteralChanges(String resource) {
+        for (String sql : TestDatabase.readStatements(resource)) {
+            for (MatchResult number :
+                    Pattern.compile("\\b\\d{1,4}\\b").matcher(sql).results().toList()) {
+                String mutant = sql.substring(0, number.start())
+                        + (Integer.parseInt(number.group()) + 1)
+                        + sql.substring(number.end());
+                planOrGetState(planner, sql);
+                assertThat(planOrGetState(planner, mutant)).as(mutant).isEqualTo(planOrGetState(new Planner(), mutant));
+            }
+        }
+    }
+
+    private Object planOrGetState(Planner usedPlanner, String sql) {
+        try {
+            return usedPlanner.plan(usedPlanner.parseStatements(sql).getFirst(), database, List.of());
+        } catch (SonmarException e) {
+            return e.getState();
+        }
     }
 
     @Test

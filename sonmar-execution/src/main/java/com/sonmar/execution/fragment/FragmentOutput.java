@@ -19,10 +19,17 @@ public sealed interface FragmentOutput {
     /**
      * The first {@code count} rows by {@code keys}, which index {@code expressions} and order the rows totally.
      *
+     * @param outputCount the later expressions only order the rows
      * @param orderedByTime the first key is the table's time column, descending
      * @param minTime if {@code orderedByTime}, a scan may skip the rows whose time is earlier
      */
-    record TopN(List<Expression> expressions, List<SortKey> keys, long count, boolean orderedByTime, long minTime)
+    record TopN(
+            List<Expression> expressions,
+            int outputCount,
+            List<SortKey> keys,
+            long count,
+            boolean orderedByTime,
+            long minTime)
             implements FragmentOutput {}
 
     /** At least the first {@code count} rows by {@code keys} of each partition, in any order. Both lists of columns index {@code expressions}. */

@@ -7,6 +7,8 @@ import java.util.List;
 
 /** A streaming operator. Its expressions read the previous stage's output, and it outputs only columns that are read later. */
 public sealed interface Stage {
+    List<Integer> outputColumns();
+
     /** Outputs {@code outputColumns} of the rows for which {@code predicate} is true. */
     record Filter(Expression predicate, List<Integer> outputColumns) implements Stage {}
 

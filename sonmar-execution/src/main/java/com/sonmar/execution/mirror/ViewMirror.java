@@ -12,6 +12,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -25,11 +26,15 @@ public final class ViewMirror {
     private static final Duration VOLATILE_PERIOD = Duration.ofMinutes(2);
 
     private final long id;
+    private final RetractableAggregation aggregation;
     private final List<DataType> types;
     private final List<Expression> keys;
     private final int countColumn;
     private VersionedRows rows;
     private Version newest;
+    /** True while {@link #rows} change, and for good if that has failed. */
+    private boolean isInconsistent;
+
     private long lastChangeMicros;
     private long previousChangeMicros;
 
@@ -49,7 +54,7 @@ public final class ViewMirror {
         }
     }
 
-    /** A query has read a version after many newer changes. */
+    /** A query has read a version after many newer changes, or after a failed one. */
     public static final class ExpiredVersionException extends RuntimeException {
         private static final long serialVersionUID = 1L;
     }
@@ -57,6 +62,7 @@ public final class ViewMirror {
     /** {@code groups} has all groups of the view. */
     ViewMirror(long id, RetractableAggregation aggregation, GroupChanges groups, String timeZone) {
         this.id = id;
+        this.aggregation = aggregation;
         keys = ColumnMapping.createReferences(
                 ColumnMapping.getTypes(aggregation.getOutput().groupKeys()), 0);
         countColumn = aggregation.getRowCountColumn();
@@ -69,6 +75,11 @@ public final class ViewMirror {
     /** Returns a number that no other mirror of this gateway has. */
     public long getId() {
         return id;
+    }
+
+    /** Returns the aggregation whose states the rows are. Its time conditions may be those of an earlier refresh. */
+    public RetractableAggregation getAggregation() {
+        return aggregation;
     }
 
     public List<DataType> getTypes() {
@@ -85,16 +96,21 @@ public final class ViewMirror {
                 && nowMicros - previousChangeMicros < TimeUnit.MICROSECONDS.convert(VOLATILE_PERIOD);
     }
 
-    synchronized Version getNewestVersion() {
-        return newest;
+    /** Returns nothing if a failed change has made the mirror unusable. */
+    synchronized Optional<Version> findNewestVersion() {
+        return isInconsistent ? Optional.empty() : Optional.of(newest);
     }
 
     synchronized long getSizeInBytes() {
         return rows.getSizeInBytes();
     }
 
-    /** Returns the version that {@code changes} make of {@code start}. The replies to concurrent requests may come in any order. */
+    /**
+     * Returns the version that {@code changes} make of {@code start}. The replies to concurrent requests may come in any order.
+     * A failure expires all versions.
+     */
     synchronized Version applyChanges(Version start, GroupChanges changes, long nowMicros) {
+        checkConsistent();
         if (changes.end().equals(newest.cursor) || changes.end().equals(start.cursor)) {
             return changes.end().equals(newest.cursor) ? newest : start;
         }
@@ -102,8 +118,11 @@ public final class ViewMirror {
         int sequence = newest.cursor.sequence();
         if (sequence < start.cursor.sequence() || sequence > changes.end().sequence()) {
             Batch differing = newest.findChangedRows(start.number);
-            replaceGroups(differing, start.findRows(keys, getKeys(differing)), number);
+            Batch restored = start.findRows(keys, getKeys(differing));
+            isInconsistent = true;
+            replaceGroups(differing, restored, number);
         }
+        isInconsistent = true;
         long[] rowCounts = ((LongVector) changes.states().getColumn(countColumn)).values();
         int[] nonempty = IntStream.range(0, changes.states().rowCount())
                 .filter(row -> rowCounts[row] != 0)
@@ -111,6 +130,7 @@ public final class ViewMirror {
         replaceGroups(changes.states(), changes.states().select(nonempty, nonempty.length), number);
         rows = rows.compactRows(number);
         newest = new Version(this, number, changes.end(), rows.getLiveRowCount());
+        isInconsistent = false;
         previousChangeMicros = lastChangeMicros;
         lastChangeMicros = nowMicros;
         return newest;
@@ -125,7 +145,14 @@ public final class ViewMirror {
         return Batches.sliceColumns(states, 0, keys.size());
     }
 
+    private void checkConsistent() {
+        if (isInconsistent) {
+            throw new ExpiredVersionException();
+        }
+    }
+
     private synchronized Batch readRows(int oldestNumber, Function<VersionedRows, int[]> selector) {
+        checkConsistent();
         if (!rows.hasVersion(oldestNumber)) {
             throw new ExpiredVersionException();
         }

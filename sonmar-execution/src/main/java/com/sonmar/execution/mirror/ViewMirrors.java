@@ -69,8 +69,7 @@ public final class ViewMirrors {
         Map<ChangeCursor, ViewMirror.Version> starts = new LinkedHashMap<>();
         for (long tableId : Objects.requireNonNullElse(tableIdsByShape.getIfPresent(shape), List.<Long>of())) {
             if (entries.findValue(tableId) instanceof ViewMirror mirror) {
-                ViewMirror.Version newest = mirror.getNewestVersion();
-                starts.put(newest.cursor(), newest);
+                mirror.findNewestVersion().ifPresent(newest -> starts.put(newest.cursor(), newest));
             }
         }
         if (refusedSizesByShape.getIfPresent(shape) instanceof Long refusedBytes
@@ -105,7 +104,7 @@ public final class ViewMirrors {
                 aggregation,
                 changes,
                 fragment.context().timeZone());
-        ViewMirror.Version version = mirror.getNewestVersion();
+        ViewMirror.Version version = mirror.findNewestVersion().orElseThrow();
         if (isAdmitted) {
             retainMirror(shape, changes.end().tableId(), mirror);
         }

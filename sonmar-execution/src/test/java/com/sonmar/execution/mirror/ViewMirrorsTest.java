@@ -1,6 +1,7 @@
 package com.sonmar.execution.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -19,6 +20,7 @@ import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -84,6 +86,41 @@ class ViewMirrorsTest {
         }
         assertThat(olderVersionCount).isPositive();
         assertThat(expiredVersionCount).isPositive();
+    }
+
+    /** The changes have one column too few, so their addition fails after the old rows of their groups are removed. */
+    @Test
+    void failedChangeLeavesNoWrongVersion() {
+        FragmentOutput.PartialAggregate output = new FragmentOutput.PartialAggregate(
+                KEYS,
+                List.of(
+                        RetractableAggregation.COUNT_ROWS,
+                        new AggregateCall("count", KEYS.subList(0, 1), false, null, DataType.BIGINT)),
+                null);
+        Fragment fragment = new Fragment(
+                FRAGMENT.table(), FRAGMENT.columns(), ScanBounds.ALL, FRAGMENT.context(), List.of(), output);
+        Batch states = Batch.of(LongVector.of(1), LongVector.of(1), LongVector.of(1), LongVector.of(1));
+        GroupChanges allGroups = new GroupChanges(null, new ChangeCursor(1, 0), states);
+        ViewMirror.Version start = mirrors.refreshMirror(fragment, 0, _ -> Optional.of(allGroups.toBatches()))
+                .orElseThrow();
+        GroupChanges malformed =
+                new GroupChanges(start.cursor(), new ChangeCursor(1, 1), states.selectColumns(List.of(0, 1, 2)));
+
+        assertThatThrownBy(() -> start.mirror().applyChanges(start, malformed, 1))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+
+        ViewMirror.Version next = mirrors.refreshMirror(
+                        fragment,
+                        0,
+                        cursors -> Optional.of((cursors.isEmpty()
+                                        ? allGroups
+                                        : new GroupChanges(
+                                                cursors.getFirst(), new ChangeCursor(1, 2), states.slice(0, 0)))
+                                .toBatches()))
+                .orElseThrow();
+        assertThat(toRows(next.filterRows(Expressions.TRUE))).isEqualTo(toRows(states));
+        assertThatThrownBy(() -> start.filterRows(Expressions.TRUE))
+                .isInstanceOf(ViewMirror.ExpiredVersionException.class);
     }
 
     @Test

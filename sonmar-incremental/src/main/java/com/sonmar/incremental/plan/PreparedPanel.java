@@ -22,6 +22,7 @@ import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -41,8 +42,6 @@ import java.util.function.Supplier;
 /** The analysis of a {@link PanelTemplate}, which all refreshes of the panel share. Thread-safe. */
 public final class PreparedPanel {
     private static final int EXPRESSION_NODE_BYTES = 128;
-
-    private static final Expression PLACEHOLDER = new Expression.Parameter(0, DataType.BOOLEAN);
 
     /** Equal keys are then one object, whose comparison costs nothing. */
     private static final Interner<ViewKey> KEYS = Interners.newWeakInterner();
@@ -96,12 +95,7 @@ public final class PreparedPanel {
         }
         FlatFragment body = new FlatFragment(fragment, conjuncts, flat.joins(), flat.groupKeys(), flat.aggregates());
         List<TimeConditions.Condition> nested = new ArrayList<>();
-        FlatFragment shape = body.rewriteExpressions(expression -> Expressions.rewrite(expression, node -> {
-            TimeConditions.Condition condition = Expressions.getChildren(node).contains(PLACEHOLDER)
-                    ? null
-                    : TimeConditions.Condition.match(node, fragment);
-            return condition != null && nested.add(condition) ? PLACEHOLDER : node;
-        }));
+        FlatFragment shape = body.rewriteExpressions(expression -> extractConditions(expression, fragment, nested));
         return Optional.of(
                 new PreparedPanel(template, body, nameColumnsById(shape), new TimeConditions(times, window, nested)));
     }
@@ -221,6 +215,19 @@ public final class PreparedPanel {
         List<Stage> stages = new ArrayList<>(fragment.stages());
         stages.set(0, new Stage.Filter(Expressions.and(conjuncts), filter.outputColumns()));
         return stages;
+    }
+
+    /** Moves the outermost time conditions to {@code conditions}, and leaves a parameter with each one's index, so that nothing is lost. */
+    private static Expression extractConditions(
+            Expression expression, Fragment fragment, List<TimeConditions.Condition> conditions) {
+        if (TimeConditions.Condition.match(expression, fragment) instanceof TimeConditions.Condition condition) {
+            conditions.add(condition);
+            return new Expression.Parameter(conditions.size() - 1, DataType.BOOLEAN);
+        }
+        return Expressions.withChildren(
+                expression,
+                Plans.rewriteAll(
+                        Expressions.getChildren(expression), child -> extractConditions(child, fragment, conditions)));
     }
 
     private ViewKey createKey(FlatFragment shape) {

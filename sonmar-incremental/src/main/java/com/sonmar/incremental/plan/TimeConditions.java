@@ -38,9 +38,10 @@ public record TimeConditions(TimeRanges times, List<Condition> window, List<Cond
                 return null;
             }
             List<Expression> operands = Expressions.getChildren(Expressions.remapColumns(expression, _ -> 0));
-            // A function's comparison with itself is bounded although the function may be NULL.
-            if (operands.getFirst().equals(operands.getLast())
-                    && !(operands.getFirst() instanceof Expression.ColumnReference)) {
+            // A second use of the column, as in the origin of a bin, may make the comparison NULL although it is
+            // bounded.
+            if (countColumnUses(expression) > 1
+                    && !Iterables.all(operands, Expression.ColumnReference.class::isInstance)) {
                 return null;
             }
             TimeRanges trueTimes = findTimes(operator, operands, timeColumn, fragment);
@@ -48,6 +49,14 @@ public record TimeConditions(TimeRanges times, List<Condition> window, List<Cond
             boolean isUnbounded = trueTimes.equals(TimeRanges.ALL) && falseTimes.equals(TimeRanges.ALL);
             boolean isAlwaysNull = trueTimes.equals(TimeRanges.NONE) && falseTimes.equals(TimeRanges.NONE);
             return isUnbounded || isAlwaysNull ? null : new Condition(expression, trueTimes, falseTimes);
+        }
+
+        private static int countColumnUses(Expression expression) {
+            return expression instanceof Expression.ColumnReference
+                    ? 1
+                    : Expressions.getChildren(expression).stream()
+                            .mapToInt(Condition::countColumnUses)
+                            .sum();
         }
 
         private static TimeRanges findTimes(

@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.expression.Expression;
@@ -38,6 +40,11 @@ record SelectList(List<String> names, List<Expression> expressions) {
             return findIndex(clause, collation.operand());
         }
         if (node instanceof Literal literal) {
+            checkArgument(
+                    literal.slot() == Literal.NO_SLOT,
+                    "the %s position %s is not in the plan's key",
+                    clause,
+                    literal.value());
             if (literal.value().type().kind() != TypeKind.INTEGER
                     || !(literal.value().object() instanceof Long position)) {
                 throw new SqlException(SqlState.SYNTAX_ERROR, node.offset(), "non-integer constant in %s", clause);

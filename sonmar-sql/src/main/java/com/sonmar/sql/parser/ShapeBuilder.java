@@ -45,8 +45,11 @@ final class ShapeBuilder {
         return literal;
     }
 
-    /** If {@code node} is a literal, makes its value a part of the shape, so that the binder may depend on it. */
+    /** If {@code node} is a literal, with or without COLLATE, makes its value a part of the shape, so that the binder may depend on it. */
     ExpressionNode pinLiteral(ExpressionNode node) {
+        if (node instanceof ExpressionNode.Collation(int offset, ExpressionNode operand, String name)) {
+            return new ExpressionNode.Collation(offset, pinLiteral(operand), name);
+        }
         if (node instanceof Literal literal) {
             literalsByOffset.remove(literal.offset());
             return new Literal(literal.offset(), literal.value(), Literal.NO_SLOT);
