@@ -4,6 +4,6 @@
 - **How it showed:** A column that came from `store=7/` was renamed. The reload after a longer retention replaced its values with NULL, also in the rows that had not expired.
 - **Cause:** A reload replaces all rows of a file, and matches columns by their current names.
 - **Fix:** It is refused unless each existing column still gets the values that the entry's digest covers. The entry also records which columns the file's own columns supplied.
-- **What remains:** An entry of an earlier release does not show that a column inside the file was renamed and its name reused. Nor does an entry cover a column that was added later and filled by a reload.
+- **Second fix:** An entry of an earlier release does not record its columns, and none covers a column that a reload has filled. So the reload is also refused if a remaining row has a value in a column that the file would leave NULL.
 - **Cost:** The reload is also refused if a dropped directory column had a type whose text `SourceIdentity` cannot reproduce.
-- **Test:** `RepeatedImportTest.reloadIsRefusedWhileARenamedColumnWouldLoseItsValues`.
+- **Test:** `RepeatedImportTest.reloadIsRefusedWhileARenamedColumnWouldLoseItsValues` and `reloadKeepsAColumnThatAnEarlierReloadHasFilled`.

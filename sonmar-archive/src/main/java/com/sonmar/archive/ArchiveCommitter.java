@@ -192,6 +192,12 @@ public final class ArchiveCommitter {
                         head,
                         Set.copyOf(ledger.sources()).containsAll(imported.replacedSources()),
                         "a replaced source file is no longer in the import ledger");
+                checkNoConflict(
+                        head,
+                        imported.replacedSources().isEmpty()
+                                || ledger.erasedEndRow()
+                                        == archive.loadLedger(base).erasedEndRow(),
+                        "an erasure may have deleted rows of a replaced source file");
                 checkFilesUnchanged(base, head, imported.removedFiles());
                 checkNoConflict(
                         head,

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveSnapshot {
     static final String OFFSETS_PROPERTY = "sonmar.offsets";
     static final String COVERED_TIME_PROPERTY = "sonmar.covered-time";
+    static final String COVERED_CONTENT_PROPERTY = "sonmar.covered-content";
     static final String LEDGER_PROPERTY = "sonmar.import-ledger";
     static final String SUMMARIES_PROPERTY = "sonmar.summaries";
     static final String ERASURES_PROPERTY = "sonmar.erasures";
@@ -182,6 +183,20 @@ public final class ArchiveSnapshot {
 
     public ContentVersion getContentVersion() {
         return contentVersion;
+    }
+
+    /**
+     * Returns whether an import, an erasure or retention has changed the rows, and the log may have earlier rows that the snapshot lacks.
+     * With such rows, no cut has the content of the snapshot alone.
+     */
+    public boolean mayBeAheadOfLog() {
+        return findLedgerLocation().isPresent() && !findCoveredContentId().equals(Optional.of(contentVersion.id()));
+    }
+
+    Optional<Long> findCoveredContentId() {
+        return Optional.ofNullable(metadata)
+                .map(value -> value.currentSnapshot().summary().get(COVERED_CONTENT_PROPERTY))
+                .map(Long::parseLong);
     }
 
     Optional<String> findLedgerLocation() {

@@ -37,6 +37,7 @@ public sealed interface SnapshotChange {
      *
      * @param deletedRows for each existing or added file that the range deletes from, all its deleted rows, the earlier ones too
      * @param coveredTime {@code end} includes every write acknowledged before it; null keeps the parent's
+     * @param coveredContentId {@code end} follows the commit of this {@link ContentVersion}; null keeps the parent's
      */
     record Tiering(
             LogCoverage start,
@@ -44,6 +45,7 @@ public sealed interface SnapshotChange {
             List<WrittenFile> addedFiles,
             Map<ArchiveFile, RoaringBitmap> deletedRows,
             @Nullable Instant coveredTime,
+            @Nullable Long coveredContentId,
             @Nullable SummaryIndex summaries)
             implements SnapshotChange {
         public Tiering(
@@ -51,15 +53,19 @@ public sealed interface SnapshotChange {
                 LogCoverage end,
                 List<WrittenFile> addedFiles,
                 Map<ArchiveFile, RoaringBitmap> deletedRows) {
-            this(start, end, addedFiles, deletedRows, null, null);
+            this(start, end, addedFiles, deletedRows, null, null, null);
         }
 
         public Tiering withCoveredTime(Instant time) {
-            return new Tiering(start, end, addedFiles, deletedRows, time, summaries);
+            return new Tiering(start, end, addedFiles, deletedRows, time, coveredContentId, summaries);
+        }
+
+        public Tiering withCoveredContent(long contentId) {
+            return new Tiering(start, end, addedFiles, deletedRows, coveredTime, contentId, summaries);
         }
 
         public Tiering withSummaries(SummaryIndex index) {
-            return new Tiering(start, end, addedFiles, deletedRows, coveredTime, index);
+            return new Tiering(start, end, addedFiles, deletedRows, coveredTime, coveredContentId, index);
         }
     }
 
@@ -86,7 +92,6 @@ public sealed interface SnapshotChange {
             List<IntegerRange> days,
             @Nullable List<ArchiveFile> rowFiles,
             long rowCount,
-            boolean hasLoggedRows,
             @Nullable String userName,
             Instant time)
             implements SnapshotChange {

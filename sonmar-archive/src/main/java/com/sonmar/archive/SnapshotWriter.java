@@ -82,6 +82,9 @@ final class SnapshotWriter {
         Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredTime() : null)
                 .or(parentSnapshot::findCoveredTime)
                 .ifPresent(time -> summary.put(ArchiveSnapshot.COVERED_TIME_PROPERTY, time.toString()));
+        Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredContentId() : null)
+                .or(parentSnapshot::findCoveredContentId)
+                .ifPresent(id -> summary.put(ArchiveSnapshot.COVERED_CONTENT_PROPERTY, id.toString()));
         long rowIdCount = ManifestList.assignNumbers(manifestFiles, manifests.metadata());
         String listLocation = locations.createLocation(".list.avro");
         ManifestList.writeManifests(
@@ -156,7 +159,6 @@ final class SnapshotWriter {
                             erasure.time().toEpochMilli(),
                             erasure.userName(),
                             erasure.rowCount(),
-                            erasure.hasLoggedRows(),
                             delta,
                             null,
                             null));

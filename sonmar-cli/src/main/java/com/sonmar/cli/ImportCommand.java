@@ -67,6 +67,12 @@ final class ImportCommand implements Runnable {
                     "For a file whose path was imported with other content: refuse (the default), replace its earlier rows, or append to them. With replace-original, a changed copy replaces the rows of its original.")
     ChangedFilePolicy changedFilePolicy = ChangedFilePolicy.REFUSE;
 
+    @Option(
+            names = "--allow-erased-rows",
+            description =
+                    "Let a changed file replace its earlier version even if rows of that one were deleted or updated. All of its rows are loaded.")
+    boolean allowsErasedRows;
+
     @Parameters(
             arity = "1..*",
             paramLabel = "PATH",
@@ -87,8 +93,8 @@ final class ImportCommand implements Runnable {
                 RemoteLogClient log = RemoteLogClient.start(transport, metadata, settings);
                 ObjectStore store = new ObjectStore(settings)) {
             metadata.joinCluster();
-            ImportResult result =
-                    new Importer(metadata, log, store, output::println).importFiles(table, paths, changedFilePolicy);
+            ImportResult result = new Importer(metadata, log, store, output::println)
+                    .importFiles(table, paths, changedFilePolicy, allowsErasedRows);
             output.println(String.format(
                     Locale.ROOT,
                     "Imported %,d rows from %,d files into %s; skipped %,d files that were imported before.",

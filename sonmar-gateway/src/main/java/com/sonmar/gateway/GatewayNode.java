@@ -90,12 +90,9 @@ public final class GatewayNode implements RoleService {
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
         MaintenanceClient maintenance = new MaintenanceClient(context.rpcClient(), metadata);
-        writeService = new LogWriteService(
-                log,
-                coordinator.getCutResolver(),
-                coordinator.getQueryRunner(),
-                ArchiveEraser.create(metadata, archive, maintenance),
-                settings);
+        ArchiveEraser eraser = ArchiveEraser.create(metadata, archive, maintenance);
+        writeService =
+                new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), eraser, settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
@@ -171,8 +168,7 @@ public final class GatewayNode implements RoleService {
         IcebergCatalog icebergCatalog = new IcebergCatalog(
                 services,
                 new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
-                archive,
-                metadata.getClusterInfo().getObjectPrefix(),
+                eraser,
                 settings);
         context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits, queryMemory));
         queryReplay = new QueryReplay(services, context.dataDirectory(), readinessProbe::isReady);

@@ -2,7 +2,8 @@ package com.sonmar.tiering;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -10,15 +11,15 @@ import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.log.ShardPositions;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.tiering.summary.SummaryMaintainer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 final class ErasurePurger {
     private final TieringContext context;
     private final SummaryMaintainer.TableAccess access;
+    private final SummaryMaintainer summaries;
     private final Compactor compactor;
     private final ObjectCollector collector;
     private final BiConsumer<TableEntry, SnapshotChange> committer;
@@ -37,11 +39,13 @@ final class ErasurePurger {
     ErasurePurger(
             TieringContext context,
             SummaryMaintainer.TableAccess access,
+            SummaryMaintainer summaries,
             Compactor compactor,
             ObjectCollector collector,
             BiConsumer<TableEntry, SnapshotChange> committer) {
         this.context = context;
         this.access = access;
+        this.summaries = summaries;
         this.compactor = compactor;
         this.collector = collector;
         this.committer = committer;
@@ -66,7 +70,7 @@ final class ErasurePurger {
         recordRemovals();
     }
 
-    /** Rewrites the files that have deleted rows now, if an erasure needs that and the table is not paused. */
+    /** Rewrites the files that have deleted rows now, and the cells that count them, if an erasure needs that. */
     void purgeFiles() {
         record Start(TableEntry entry, long sequenceNumber, Set<String> paths) {}
         if (!(access.runOnHead(head -> {
@@ -85,10 +89,10 @@ final class ErasurePurger {
                 instanceof Start start)) {
             return;
         }
+        summaries.purgeCells();
         boolean isDone = false;
         while (!isDone) {
-            isDone = access.runOnHead(head -> head.tieringPaused()
-                    || !hasSameTruncateVersion(head, start.entry)
+            isDone = access.runOnHead(head -> !hasSameTruncateVersion(head, start.entry)
                     || runPurgePass(head, start.paths, start.sequenceNumber));
         }
     }
@@ -102,20 +106,26 @@ final class ErasurePurger {
         if (purged.isEmpty()) {
             return;
         }
-        List<TableEntry> storedEntries = context.backups().readBackedUpHistory().stream()
+        List<TableHistory> histories = context.backups().readBackedUpHistory().stream()
                 .filter(history -> history.tableId() == head.definition().id())
+                .toList();
+        List<TableEntry> storedEntries = histories.stream()
                 .flatMap(history -> Streams.concat(
                         history.expired().values().stream(),
                         history.retained().stream(),
                         history.saved().stream().map(TableHistory.SavedEntry::entry)))
                 .filter(entry -> hasSameTruncateVersion(entry, head))
                 .toList();
-        Supplier<List<Long>> firstStoredPositions = Suppliers.memoize(() -> readFirstStoredPositions(head));
+        List<LogRetention.SavedRange> savedRanges = histories.stream()
+                .flatMap(history -> history.saved().stream())
+                .map(saved -> LogRetention.SavedRange.load(saved, context.archive()))
+                .toList();
+        Map<List<Long>, Boolean> isLoggedByEnd = new HashMap<>();
         Set<Long> removedNumbers = purged.stream()
                 .filter(entry -> storedEntries.stream().noneMatch(entry::isReferencedBy)
-                        && ShardPositions.isAtLeast(
-                                firstStoredPositions.get(),
-                                requireNonNull(entry.purge()).positions()))
+                        && !isLoggedByEnd.computeIfAbsent(
+                                requireNonNull(entry.purge()).positions(),
+                                ends -> hasEntriesBefore(head, ends, savedRanges)))
                 .map(ErasureLog.Entry::sequenceNumber)
                 .collect(Collectors.toSet());
         if (!removedNumbers.isEmpty()) {
@@ -160,16 +170,21 @@ final class ErasurePurger {
         return jobs.isEmpty();
     }
 
-    /** Returns, for each shard, a position before which neither the log nodes nor the object store have an entry of the table. */
-    private List<Long> readFirstStoredPositions(TableEntry table) {
+    /**
+     * Returns whether the log nodes or the object store may have an entry of the table before {@code ends}. The entries of
+     * {@code savedRanges} do not count: a saved cut that reads an erased row's entry also refers to a snapshot before its purge.
+     */
+    private boolean hasEntriesBefore(TableEntry table, List<Long> ends, List<LogRetention.SavedRange> savedRanges) {
         return TaskGroup.mapConcurrently(
-                IntStream.range(0, context.log().getShardCount()).boxed().toList(),
-                LogOffloader.SHARD_PARALLELISM,
-                shard -> Math.min(
-                        Futures.getResult(context.log().readTrimPosition(shard)),
-                        context.offloadStore()
-                                .findFirstStoredPosition(
-                                        shard, table.definition().id())));
+                        IntStream.range(0, ends.size()).boxed().toList(), LogOffloader.SHARD_PARALLELISM, shard -> {
+                            RangeSet<Long> allowedPositions = LogRetention.SavedRange.getPositions(savedRanges, shard);
+                            allowedPositions.add(Range.atLeast(ends.get(shard)));
+                            return Futures.getResult(context.log().readTrimPosition(shard)) < ends.get(shard)
+                                    || context.offloadStore()
+                                            .hasOtherEntries(
+                                                    shard, table.definition().id(), allowedPositions);
+                        })
+                .contains(true);
     }
 
     private List<ErasureLog.Entry> listPendingEntries(TableEntry table) {

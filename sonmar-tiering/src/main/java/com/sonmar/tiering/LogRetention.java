@@ -1,5 +1,8 @@
 package com.sonmar.tiering;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.Futures;
@@ -16,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +41,18 @@ record LogRetention(
 
     /** The log that a saved cut reads of one table. */
     record SavedRange(List<Long> starts, List<Long> ends) {
+        static SavedRange load(TableHistory.SavedEntry saved, Archive archive) {
+            return new SavedRange(loadPositions(saved.entry(), archive), saved.endPositions());
+        }
+
+        /** Returns a new set of the positions of {@code shard} that any of {@code ranges} has. */
+        static RangeSet<Long> getPositions(List<SavedRange> ranges, int shard) {
+            return TreeRangeSet.create(ranges.stream()
+                    .filter(range -> range.starts.get(shard) < range.ends.get(shard))
+                    .map(range -> Range.closedOpen(range.starts.get(shard), range.ends.get(shard)))
+                    .toList());
+        }
+
         boolean overlaps(SegmentRange range) {
             return range.overlaps(new SegmentRange(range.shard(), starts.get(range.shard()), ends.get(range.shard())));
         }
@@ -51,7 +67,7 @@ record LogRetention(
             for (TableHistory.SavedEntry saved : history.saved()) {
                 savedRangesByTable
                         .computeIfAbsent(history.tableId(), _ -> new ArrayList<>())
-                        .add(new SavedRange(loadPositions(saved.entry(), archive), saved.endPositions()));
+                        .add(SavedRange.load(saved, archive));
             }
             // Coverage only grows, except at a TRUNCATE, which starts at the cut of its statement and may commit much
             // later.
@@ -89,6 +105,16 @@ record LogRetention(
         return positionsByTable.getOrDefault(tableId, newTablePositions).get(range.shard()) < range.end()
                 || savedRangesByTable.getOrDefault(tableId, List.of()).stream()
                         .anyMatch(saved -> saved.overlaps(range));
+    }
+
+    @Override
+    public Optional<RangeSet<Long>> findSavedPositions(SegmentRange range, long tableId) {
+        return Optional.ofNullable(savedRangesByTable.get(tableId))
+                .filter(_ -> positionsByTable
+                                .getOrDefault(tableId, newTablePositions)
+                                .get(range.shard())
+                        >= range.end())
+                .map(saved -> SavedRange.getPositions(saved, range.shard()));
     }
 
     /** Returns the first position from {@code fromPosition} on that any table or saved cut needs. */

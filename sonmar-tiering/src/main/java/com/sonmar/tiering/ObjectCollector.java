@@ -2,8 +2,6 @@ package com.sonmar.tiering;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
@@ -41,9 +39,6 @@ public final class ObjectCollector {
 
     /** More than a commit usually adds. */
     private static final int OBJECTS_PER_SNAPSHOT = 2000;
-
-    /** The chance that a sweep takes an unreferenced object for a referenced one, and keeps it. */
-    private static final double FALSE_POSITIVE_RATE = 1e-6;
 
     private final MetadataClient metadata;
     private final Archive archive;
@@ -179,10 +174,10 @@ public final class ObjectCollector {
         return entry.archive() == null ? 0 : ObjectLocations.parseSequenceNumber(entry.archive());
     }
 
-    /** One mark-and-sweep pass, in about 7 bytes of memory for each data file. */
+    /** One mark-and-sweep pass, in about 8 bytes of memory for each data file. */
     private final class Sweep {
         private final TableHistory firstHistory;
-        private final BloomFilter<CharSequence> referencedLocations;
+        private final LocationFilter referencedLocations;
         private final Set<String> markedMetadata = new HashSet<>();
         private final List<String> candidates = new ArrayList<>();
         private long deletedCount;
@@ -193,19 +188,15 @@ public final class ObjectCollector {
                     .flatMap(entry -> archive.loadSnapshot(entry).findTotals().stream())
                     .mapToLong(SnapshotTotals::fileCount)
                     .reduce(0, Math::max);
-            referencedLocations = BloomFilter.create(
-                    Funnels.unencodedCharsFunnel(),
-                    2 * fileCount
-                            + OBJECTS_PER_SNAPSHOT
-                                    * (listKeptEntries(firstHistory).size() + 1L),
-                    FALSE_POSITIVE_RATE);
+            referencedLocations = new LocationFilter(2 * fileCount
+                    + OBJECTS_PER_SNAPSHOT * (listKeptEntries(firstHistory).size() + 1L));
         }
 
         long deleteUnreferencedObjects() {
             markObjects(firstHistory);
             for (String ownedLocation : listOwnedLocations()) {
                 archive.getStore().forEachLocation(ownedLocation + "/", location -> {
-                    if (!referencedLocations.mightContain(location)) {
+                    if (!referencedLocations.mayContain(location)) {
                         candidates.add(location);
                     }
                     if (candidates.size() == SWEEP_BATCH_SIZE) {
@@ -230,7 +221,7 @@ public final class ObjectCollector {
             Set<String> activeLeaseIds = new HashSet<>(metadata.getTaskLeases().readLeaseIds());
             idleLeaseId.ifPresent(activeLeaseIds::remove);
             readHistory().ifPresent(this::markObjects);
-            candidates.removeIf(location -> referencedLocations.mightContain(location)
+            candidates.removeIf(location -> referencedLocations.mayContain(location)
                     || activeLeaseIds.contains(ObjectLocations.parseLeaseId(ownedLocation, location)));
             deleteObjects(candidates);
             deletedCount += candidates.size();
@@ -246,7 +237,8 @@ public final class ObjectCollector {
             for (TableEntry entry : Iterables.concat(listKeptEntries(history), newlyExpired)) {
                 if (entry.archive() != null
                         && markedMetadata.add(entry.archive().metadataLocation())) {
-                    new SnapshotObjects(archive, entry).forEachLocation(markedMetadata::add, referencedLocations::put);
+                    new SnapshotObjects(archive, entry)
+                            .forEachLocation(markedMetadata::add, referencedLocations::addLocation);
                 }
             }
         }

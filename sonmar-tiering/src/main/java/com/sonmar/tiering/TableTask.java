@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
 import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.ContentVersion;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
@@ -95,6 +97,10 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     /** A content version that includes the commit of that TRUNCATE, which may be far above {@link #truncateVersion}. */
     private long truncateCommitVersion;
+    /** The ID of the table's {@link ContentVersion} in the last round. */
+    private long contentId;
+    /** A content version of the catalog that includes the commit of {@link #contentId}. */
+    private long contentCommitVersion;
     /** A snapshot that needs no incremental compaction; 0 stands for none. */
     private long compactSnapshotId;
 
@@ -148,7 +154,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                         () -> runLocked(
                                 writeLock, () -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty())));
 
-        purger = new ErasurePurger(context, this, compactor, collector, this::tryCommit);
+        purger = new ErasurePurger(context, this, summaries, compactor, collector, this::tryCommit);
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
     }
@@ -233,6 +239,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 case MaintenanceRequest.Tier tier -> tierUpTo(tier.positions());
                 case MaintenanceRequest.Compact _ -> {
                     compactFully();
+                    summaries.purgeCells();
                     purger.purgeFiles();
                 }
                 case MaintenanceRequest.Summarize summarize -> {
@@ -318,8 +325,13 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     private void tierUpTo(List<Long> positions) {
-        if (runRounds(new RoundTarget(Futures.getResult(context.log().findCut(positions)), null))
-                == RoundResult.PAUSED) {
+        // A barrier advances no position, so the first cut with these positions may precede one that the caller has
+        // seen.
+        CutPositions fresh = readFreshTarget().cut();
+        CutPositions cut = fresh.positions().equals(positions)
+                ? fresh
+                : Futures.getResult(context.log().findCut(positions));
+        if (runRounds(new RoundTarget(cut, null)) == RoundResult.PAUSED) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
                     readHead().definition().name());
@@ -355,15 +367,21 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                     context.metadata().getCatalogStore().readLatest().getContentVersion();
             truncateVersion = head.definition().truncateVersion();
         }
+        ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
+        if (snapshot.getContentVersion().id() != contentId) {
+            contentCommitVersion =
+                    context.metadata().getCatalogStore().readLatest().getContentVersion();
+            contentId = snapshot.getContentVersion().id();
+        }
         LogCoverage coverage = context.archive().loadCoverage(head);
         long minBarrierVersion = coverage.hasRows() ? 0 : truncateCommitVersion;
         if (target.cut().barrierVersion() < minBarrierVersion) {
             return RoundResult.TRUNCATED;
         }
-        List<Long> positions = new RoundPlanner(
+        CutPositions endCut = new RoundPlanner(
                         context.log(), context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD))
-                .findEndCut(head.definition(), coverage.positions(), minBarrierVersion, target.cut())
-                .positions();
+                .findEndCut(head.definition(), coverage.positions(), minBarrierVersion, target.cut());
+        List<Long> positions = endCut.positions();
         boolean isBehind = !positions.equals(target.cut().positions());
         Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
         SnapshotChange.Tiering change = remainingSharedRoundCount > 0
@@ -374,13 +392,17 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         remainingSharedRoundCount = rowCount >= context.settings().get(TieringSettings.SHARED_ROUND_ROWS)
                 ? SHARED_ROUND_COUNT
                 : Math.max(0, remainingSharedRoundCount - 1);
-        if (change.end().equals(change.start())) {
+        boolean coversContent = snapshot.mayBeAheadOfLog() && endCut.barrierVersion() >= contentCommitVersion;
+        if (change.end().equals(change.start()) && !coversContent) {
             return RoundResult.CAUGHT_UP;
         }
         if (readHead().tieringPaused()) {
             return RoundResult.PAUSED;
         }
         change = summaries.summarizeRound(head, change);
+        if (coversContent) {
+            change = change.withCoveredContent(contentId);
+        }
         context.metadata().raiseMinPositions(change.end().positions());
         if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
                 .isEmpty()) {

@@ -107,7 +107,7 @@ class IcebergReaderTest {
             }
             try (TaskLease lease = eraser.acquireLease(table, Duration.ofMinutes(1))) {
                 ErasureWriter writer =
-                        new ErasureWriter(eraser, new ErasureRequest(head, List.of(), rows, false, null), lease);
+                        new ErasureWriter(eraser, new ErasureRequest(head, List.of(), rows, null), lease);
                 writer.writeSnapshot(fixture.metadata.getCatalogStore().readLatest());
                 fixture.metadata
                         .getCatalogStore()

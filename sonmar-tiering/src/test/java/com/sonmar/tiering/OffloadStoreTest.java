@@ -3,6 +3,10 @@ package com.sonmar.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
@@ -67,6 +71,40 @@ class OffloadStoreTest {
             assertThatThrownBy(() ->
                             store.readEntries(new ReadRequest(0, ENTRY_COUNT / 2, 1L, MAX_READ_BYTES, Duration.ZERO)))
                     .hasFieldOrPropertyWithValue("state", SqlState.DATA_CORRUPTED);
+        }
+    }
+
+    @Test
+    void keepsOnlyTheEntriesOfSavedCuts(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            fixture.stopNode("tiering-1");
+            OffloadStore store = new OffloadStore(fixture.store, fixture.metadata.getClusterInfo());
+            List<DataEntry> entries = LongStream.range(0, ENTRY_COUNT)
+                    .mapToObj(position -> new DataEntry(position, 1, 1, 1, new byte[position % 2 == 0 ? 1 : 2000]))
+                    .toList();
+            store.writeSegment(new SegmentRange(0, 0, ENTRY_COUNT), entries, SegmentRetention.ALL);
+            List<Long> ends = List.of((long) ENTRY_COUNT);
+
+            for (long end : List.of(400L, 200L)) {
+                RangeSet<Long> saved = ImmutableRangeSet.of(Range.closedOpen(101L, end));
+                assertThat(store.hasOtherEntries(0, 1, saved)).isTrue();
+                store.deleteSegments(
+                        0,
+                        new LogRetention(
+                                ends,
+                                Map.of(1L, ends),
+                                ends,
+                                Map.of(1L, List.of(new LogRetention.SavedRange(List.of(101L), List.of(end))))));
+
+                assertThat(store.hasOtherEntries(0, 1, saved)).isFalse();
+                ReadResult result = store.readEntries(new ReadRequest(0, 101, 1L, Integer.MAX_VALUE, Duration.ZERO));
+                assertThat(result.nextPosition()).isEqualTo(end);
+                assertThat(result.entries())
+                        .map(OffloadStoreTest::describeEntry)
+                        .isEqualTo(Lists.transform(entries.subList(101, (int) end), OffloadStoreTest::describeEntry));
+                assertThatThrownBy(() -> store.readEntries(new ReadRequest(0, end, 1L, MAX_READ_BYTES, Duration.ZERO)))
+                        .hasFieldOrPropertyWithValue("state", SqlState.SNAPSHOT_TOO_OLD);
+            }
         }
     }
 

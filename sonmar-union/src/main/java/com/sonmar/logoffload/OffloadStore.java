@@ -1,5 +1,7 @@
 package com.sonmar.logoffload;
 
+import static com.google.common.base.Verify.verify;
+
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableRangeSet;
@@ -20,6 +22,7 @@ import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.metadata.ClusterInfo;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -41,15 +44,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Committed log entries in the object store. A segment is a range of one shard: an index object, which names every table
  * that has entries in the range, and one object per table, which is deleted as soon as that table has no use for it.
  *
- * <p>An object's name determines its content, so writers need no lease and segments may overlap. A reader trusts only
- * the index to say that a table has no entries; a missing object is an error. Methods block and are thread-safe.
+ * <p>An object's name determines the entries that any cut reads of it, so writers need no lease and segments may overlap. A reader trusts only
+ * the index to say that a table has no entries; a missing object or a removed entry is an error. Methods block and are thread-safe.
  */
 public final class OffloadStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OffloadStore.class);
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d+)-(\\d+)(?:-table(\\d+))?$");
     private static final Pattern BACKUP_INDEX_NAME = Pattern.compile("/index-(\\d{1,18})/[^/]+$");
     private static final int REQUEST_PARALLELISM = 16;
@@ -70,6 +76,9 @@ public final class OffloadStore {
     /** The last listing of each shard's segments, by start position. */
     private final Map<Integer, NavigableMap<Long, SegmentRange>> listings = new ConcurrentHashMap<>();
 
+    /** By location, the positions to which this process has reduced an object. */
+    private final Map<String, RangeSet<Long>> retainedPositions = new ConcurrentHashMap<>();
+
     private final AsyncCache<String, Index> indexes = Caches.create(
             CACHE_FRACTION, index -> ENTRY_OVERHEAD_BYTES * (index.blocks().size() + 4L));
 
@@ -78,8 +87,6 @@ public final class OffloadStore {
 
     /** Consecutive entries of one table, and their bytes in that table's object. */
     private record Block(long tableId, long firstPosition, long lastPosition, int startOffset, int endOffset) {}
-
-    private record BlockEntries(List<DataEntry> entries) {}
 
     public OffloadStore(ObjectStore store, ClusterInfo cluster) {
         this(store, store.toLocation(cluster.getObjectPrefix() + "/log/"), null, Set.of());
@@ -139,7 +146,7 @@ public final class OffloadStore {
             for (long byteCount = 0; end < entries.size() && byteCount < BLOCK_BYTES; end++) {
                 byteCount += getSizeInBytes(entries.get(end));
             }
-            byte[] bytes = ChecksummedCodec.encodeObject(new BlockEntries(entries.subList(start, end)));
+            byte[] bytes = ChecksummedCodec.encodeObject(new BlockEntries(entries.subList(start, end), List.of()));
             DataEntry first = entries.get(start);
             blocks.add(new Block(
                     first.tableId(), first.position(), entries.get(end - 1).position(), offset, offset + bytes.length));
@@ -264,27 +271,96 @@ public final class OffloadStore {
         }
     }
 
-    /** Returns the lowest start of a table's stored entries in {@code shard}, or {@code Long.MAX_VALUE} if it has none. */
-    public long findFirstStoredPosition(int shard, long tableId) {
+    /** Returns whether {@code shard} may have a stored entry of a table outside {@code positions}. */
+    public boolean hasOtherEntries(int shard, long tableId, RangeSet<Long> positions) {
         return store.list(rootLocation + shard + "/entries/").stream()
                 .map(OBJECT_NAME::matcher)
                 .filter(name -> name.find() && Long.toString(tableId).equals(name.group(3)))
-                .mapToLong(name -> toRange(shard, name).start())
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .map(name -> toRange(shard, name))
+                .filter(range -> !positions.encloses(range.toPositions()))
+                .anyMatch(range -> {
+                    try {
+                        return readBlocks(range, listBlocks(range, tableId))
+                                .anyMatch(block -> block.hasOtherEntries(positions));
+                    } catch (SonmarException e) {
+                        if (!ObjectStore.isDamage(e)) {
+                            throw e;
+                        }
+                        return true;
+                    }
+                });
     }
 
-    /** Deletes the objects of {@code shard} that {@code retention} does not need. */
+    /** Deletes the objects of {@code shard} that {@code retention} does not need, and the entries beside those of a saved cut. */
     public void deleteSegments(int shard, SegmentRetention retention) {
-        runRequests(
-                store.list(rootLocation + shard + "/").stream().filter(location -> {
-                    Matcher name = OBJECT_NAME.matcher(location);
-                    return name.find()
-                            && !(name.group(3) == null
-                                    ? retention.isNeeded(toRange(shard, name))
-                                    : retention.isNeeded(toRange(shard, name), Long.parseLong(name.group(3))));
-                }),
-                store::delete);
+        List<Runnable> rewrites = new ArrayList<>();
+        List<String> unneededLocations = new ArrayList<>();
+        for (String location : store.list(rootLocation + shard + "/")) {
+            Matcher name = OBJECT_NAME.matcher(location);
+            if (!name.find()) {
+                continue;
+            }
+            SegmentRange range = toRange(shard, name);
+            Long tableId = name.group(3) == null ? null : Long.valueOf(name.group(3));
+            if (!(tableId == null ? retention.isNeeded(range) : retention.isNeeded(range, tableId))) {
+                unneededLocations.add(location);
+            } else if (tableId != null) {
+                retention
+                        .findSavedPositions(range, tableId)
+                        .filter(positions -> !positions.encloses(range.toPositions()))
+                        .ifPresent(positions -> rewrites.add(() -> retainEntries(range, tableId, positions)));
+            }
+        }
+        runRequests(unneededLocations.stream(), store::delete);
+        retainedPositions.keySet().removeAll(Set.copyOf(unneededLocations));
+        // Each has a whole object in memory.
+        rewrites.forEach(Runnable::run);
+    }
+
+    /** Rewrites a table's object without the entries outside {@code positions}, which may have erased rows. Each block keeps its byte range. */
+    private void retainEntries(SegmentRange range, long tableId, RangeSet<Long> positions) {
+        String location = getEntriesLocation(range, tableId);
+        RangeSet<Long> keptPositions = ImmutableRangeSet.copyOf(positions.subRangeSet(range.toPositions()));
+        if (keptPositions.equals(retainedPositions.get(location))) {
+            return;
+        }
+        try {
+            List<Block> blocks = listBlocks(range, tableId);
+            byte[] stored = store.read(location);
+            ByteBuffer rewritten =
+                    ByteBuffer.allocate(blocks.isEmpty() ? 0 : blocks.getLast().endOffset());
+            for (Block block : blocks) {
+                byte[] bytes = Arrays.copyOfRange(stored, block.startOffset(), block.endOffset());
+                BlockEntries entries = ChecksummedCodec.decodeObject(location, bytes, BlockEntries.class);
+                rewritten.put(
+                        entries.hasOtherEntries(keptPositions)
+                                ? ChecksummedCodec.encodeObject(entries.retainEntries(keptPositions), bytes.length)
+                                : bytes);
+                verify(rewritten.position() == block.endOffset(), "a block of %s has changed its size", location);
+            }
+            if (!Arrays.equals(stored, rewritten.array())) {
+                store.write(location, rewritten.array());
+            }
+            retainedPositions.put(location, keptPositions);
+        } catch (SonmarException e) {
+            if (!ObjectStore.isDamage(e)) {
+                throw e;
+            }
+            // A writer that failed before the index has left the object. Readers use the segment that its successor
+            // wrote.
+            if (listSegments(range.shard()).get(range.start()) instanceof SegmentRange used
+                    && used.end() > range.end()) {
+                store.delete(location);
+            } else {
+                LOGGER.warn("Keeping all entries of {}: {}", location, e.getMessage());
+            }
+        }
+    }
+
+    private List<Block> listBlocks(SegmentRange range, long tableId) {
+        return readIndex(range).blocks().stream()
+                .filter(block -> block.tableId() == tableId)
+                .toList();
     }
 
     private static SegmentRange toRange(int shard, Matcher name) {
@@ -323,10 +399,20 @@ public final class OffloadStore {
                     .add(block);
             byteCount += block.endOffset() - block.startOffset();
         }
+        List<BlockEntries> contents = blocksByTable.values().stream()
+                .flatMap(blocks -> readBlocks(range, blocks))
+                .toList();
+        end = contents.stream()
+                .flatMap(block -> block.removedPositions().stream())
+                .filter(position -> position >= request.fromPosition())
+                .reduce(end, Math::min);
+        if (end == request.fromPosition()) {
+            throw createExpiredError(request, "no saved cut reads its entry");
+        }
         Range<Long> positions = Range.closedOpen(request.fromPosition(), end);
         return new ReadResult(
-                blocksByTable.values().stream()
-                        .flatMap(blocks -> readBlocks(range, blocks))
+                contents.stream()
+                        .flatMap(block -> block.entries().stream())
                         .filter(entry -> positions.contains(entry.position()))
                         .sorted(Comparator.comparingLong(DataEntry::position))
                         .toList(),
@@ -334,14 +420,16 @@ public final class OffloadStore {
     }
 
     /** Reads consecutive blocks of one table with one request. */
-    private Stream<DataEntry> readBlocks(SegmentRange range, List<Block> blocks) {
+    private Stream<BlockEntries> readBlocks(SegmentRange range, List<Block> blocks) {
+        if (blocks.isEmpty()) {
+            return Stream.empty();
+        }
         String location = getEntriesLocation(range, blocks.getFirst().tableId());
         int offset = blocks.getFirst().startOffset();
         byte[] bytes = store.readRange(location, offset, blocks.getLast().endOffset() - offset);
         return blocks.stream()
                 .map(block -> Arrays.copyOfRange(bytes, block.startOffset() - offset, block.endOffset() - offset))
-                .flatMap(
-                        block -> ChecksummedCodec.decodeObject(location, block, BlockEntries.class).entries().stream());
+                .map(block -> ChecksummedCodec.decodeObject(location, block, BlockEntries.class));
     }
 
     private NavigableMap<Long, SegmentRange> listSegments(int shard) {

@@ -1,5 +1,6 @@
 package com.sonmar.logoffload;
 
+import com.google.common.collect.Range;
 import java.util.List;
 
 /** The positions of one shard that an offloaded segment covers, from {@code start} to the exclusive {@code end}. */
@@ -13,6 +14,10 @@ public record SegmentRange(int shard, long start, long end) {
             }
         }
         return end;
+    }
+
+    Range<Long> toPositions() {
+        return Range.closedOpen(start, end);
     }
 
     public boolean overlaps(SegmentRange other) {

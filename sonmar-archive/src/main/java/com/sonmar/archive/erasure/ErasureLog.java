@@ -22,7 +22,6 @@ public record ErasureLog(List<Entry> entries) {
 
     /**
      * @param sequenceNumber that of the snapshot that first lacks the rows
-     * @param hasLoggedRows whether its transaction has also written rows to the table, which only a later snapshot has
      * @param delta null if the rows were too many to copy, and in an old entry
      * @param purge null while a file of the current snapshot may contain the rows
      * @param removalMillis when the last of them left the object store and the log; null until then
@@ -32,18 +31,17 @@ public record ErasureLog(List<Entry> entries) {
             long commitMillis,
             @Nullable String userName,
             long rowCount,
-            boolean hasLoggedRows,
+
             @Nullable Delta delta,
             @Nullable Purge purge,
             @Nullable Long removalMillis) {
         public Entry withPurge(Purge newPurge) {
-            return new Entry(
-                    sequenceNumber, commitMillis, userName, rowCount, hasLoggedRows, delta, newPurge, removalMillis);
+            return new Entry(sequenceNumber, commitMillis, userName, rowCount, delta, newPurge, removalMillis);
         }
 
         public Entry withRemoval(long millis) {
             Purge completed = new Purge(requireNonNull(purge).sequenceNumber, purge.timeMillis, List.of());
-            return new Entry(sequenceNumber, commitMillis, userName, rowCount, hasLoggedRows, null, completed, millis);
+            return new Entry(sequenceNumber, commitMillis, userName, rowCount, null, completed, millis);
         }
 
         /** Returns whether {@code other}, a version of the table with the same {@code truncateVersion}, may refer to the rows. */
@@ -54,8 +52,7 @@ public record ErasureLog(List<Entry> entries) {
         }
 
         private Entry withoutDelta() {
-            return new Entry(
-                    sequenceNumber, commitMillis, userName, rowCount, hasLoggedRows, null, purge, removalMillis);
+            return new Entry(sequenceNumber, commitMillis, userName, rowCount, null, purge, removalMillis);
         }
     }
 

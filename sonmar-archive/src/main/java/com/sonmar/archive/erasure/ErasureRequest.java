@@ -9,13 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readEntry the table at the first cut at which it has selected rows
  * @param readPositions the log at the last such cut
- * @param hasLoggedRows whether the transaction also writes rows to the table
  */
 public record ErasureRequest(
         TableEntry readEntry,
         List<Long> readPositions,
         RowSelection rows,
-        boolean hasLoggedRows,
+
         @Nullable String userName) {
     public long getTableId() {
         return readEntry.definition().id();

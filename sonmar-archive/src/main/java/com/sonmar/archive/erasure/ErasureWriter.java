@@ -132,7 +132,6 @@ public final class ErasureWriter {
                 matches.stream().flatMap(match -> match.days().stream()).toList(),
                 rowFiles,
                 request.rows().getRowCount(),
-                request.hasLoggedRows(),
                 request.userName(),
                 eraser.metadata().getClock().instant());
     }

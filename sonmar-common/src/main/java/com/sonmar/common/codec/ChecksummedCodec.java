@@ -10,10 +10,16 @@ public final class ChecksummedCodec {
     private ChecksummedCodec() {}
 
     public static byte[] encodeObject(Record content) {
+        return encodeObject(content, 0);
+    }
+
+    /** Returns at least {@code minByteCount} bytes. Readers ignore the zeros that follow the CBOR record. */
+    public static byte[] encodeObject(Record content, int minByteCount) {
         byte[] message = MessageCodec.encode(content);
-        ByteBuffer buffer = ByteBuffer.allocate(1 + message.length + Integer.BYTES)
+        ByteBuffer buffer = ByteBuffer.allocate(Math.max(minByteCount, 1 + message.length + Integer.BYTES))
                 .put(FORMAT_VERSION)
                 .put(message);
+        buffer.position(buffer.capacity() - Integer.BYTES);
         return buffer.putInt(Checksums.computeCrc32c(buffer.array(), 0, buffer.position()))
                 .array();
     }

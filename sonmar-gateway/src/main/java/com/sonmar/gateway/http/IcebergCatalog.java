@@ -6,9 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
-import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.PublishedMetadata;
-import com.sonmar.archive.erasure.ErasureLog;
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Schema;
@@ -19,8 +18,8 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.ingest.IngestSettings;
 import com.sonmar.log.LogReader;
-import com.sonmar.log.TableLogReader;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.net.HttpURLConnection;
@@ -28,10 +27,7 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,7 +37,6 @@ import java.util.regex.Pattern;
  */
 public final class IcebergCatalog {
     static final String PATH_PREFIX = "/iceberg/";
-    private static final int MAX_ROUND_COUNT = 10;
 
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
     private static final Pattern PARENT_PARAMETER = Pattern.compile("(?:^|&)parent=([^&]+)");
@@ -54,23 +49,17 @@ public final class IcebergCatalog {
             "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
 
     private final SessionServices services;
-    private final LogReader log;
+    private final SnapshotCutResolver snapshotResolver;
     private final Archive archive;
     private final String objectPrefix;
     private final Settings settings;
 
-    /** By table ID, the last replacement of rows that this process has seen archived whole. */
-    private final Map<Long, Replacement> archivedReplacements = new ConcurrentHashMap<>();
-
-    /** An erasure whose transaction has also written rows to its table, as an UPDATE does. */
-    private record Replacement(long truncateVersion, long sequenceNumber) {}
-
-    public IcebergCatalog(
-            SessionServices services, LogReader log, Archive archive, String objectPrefix, Settings settings) {
+    public IcebergCatalog(SessionServices services, LogReader log, ArchiveEraser eraser, Settings settings) {
         this.services = services;
-        this.log = log;
-        this.archive = archive;
-        this.objectPrefix = objectPrefix;
+        snapshotResolver = new SnapshotCutResolver(
+                services.cutResolver(), log, eraser, settings.get(IngestSettings.CONFLICT_TIMEOUT));
+        archive = eraser.archive();
+        objectPrefix = eraser.metadata().getClusterInfo().getObjectPrefix();
         this.settings = settings;
     }
 
@@ -126,8 +115,7 @@ public final class IcebergCatalog {
                 putTable(
                         body,
                         user,
-                        new RelationName(schema.name(), URLDecoder.decode(path.group(3), StandardCharsets.UTF_8))
-                                .toStoredName());
+                        new RelationName(schema.name(), URLDecoder.decode(path.group(3), StandardCharsets.UTF_8)));
             }
         }
         return body;
@@ -180,48 +168,21 @@ public final class IcebergCatalog {
                         .add(schema.name()));
     }
 
-    private void putTable(ObjectNode body, User user, String name) {
-        for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
-            try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-                TableEntry table = cut.getCatalog()
-                        .findTable(name)
-                        .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
-                services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
-                Optional<Replacement> replacement = findLastReplacement(table)
-                        .filter(last -> !last.equals(
-                                archivedReplacements.get(table.definition().id())));
-                if (!needsRound(table, replacement.isPresent(), cut.getCut().positions())) {
-                    replacement.ifPresent(
-                            last -> archivedReplacements.put(table.definition().id(), last));
-                    putMetadata(body, table);
-                    return;
-                }
-                services.maintenanceClient()
-                        .tier(table.definition().id(), cut.getCut().positions());
-                replacement.ifPresent(
-                        last -> archivedReplacements.put(table.definition().id(), last));
-            }
-            services.cutResolver().publish(services.catalogStore().readLatest().getVersion());
+    private void putTable(ObjectNode body, User user, RelationName name) {
+        try (PinnedCut cut = snapshotResolver.resolveCut(catalog -> {
+            TableEntry table = getTable(catalog, name);
+            services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
+            return table;
+        })) {
+            putMetadata(body, getTable(cut.getCatalog(), name));
         }
-        throw SqlState.SERIALIZATION_FAILURE.toException(
-                "table \"%s\" was reloaded or updated after each of %d tiering rounds", name, MAX_ROUND_COUNT);
     }
 
-    private Optional<Replacement> findLastReplacement(TableEntry table) {
-        return archive.loadErasures(table).entries().reversed().stream()
-                .filter(ErasureLog.Entry::hasLoggedRows)
-                .findFirst()
-                .map(entry -> new Replacement(table.definition().truncateVersion(), entry.sequenceNumber()));
-    }
-
-    /**
-     * Returns whether the log may have rows of a transaction that the snapshot shows in part. The first rows may belong to the one that has
-     * created, truncated or renamed the table, which was then never empty.
-     */
-    private boolean needsRound(TableEntry table, boolean hasNewReplacement, List<Long> positions) {
-        LogCoverage coverage = archive.loadCoverage(table);
-        return (hasNewReplacement || !coverage.hasRows())
-                && TableLogReader.hasRowChanges(log, table.definition(), coverage.positions(), positions);
+    private static TableEntry getTable(Catalog catalog, RelationName name) {
+        String storedName = name.toStoredName();
+        return catalog.findTable(storedName)
+                .filter(_ -> catalog.splitName(storedName).equals(name))
+                .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", storedName));
     }
 
     private void putMetadata(ObjectNode body, TableEntry table) {

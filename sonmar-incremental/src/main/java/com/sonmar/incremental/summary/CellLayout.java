@@ -60,7 +60,7 @@ public record CellLayout(TableDefinition table, SummaryDefinition definition) {
     }
 
     /** Returns the cell column that is true for removed rows. Only a keyed table's cells have it. */
-    int findRemovalColumn() {
+    public int findRemovalColumn() {
         return 1 + definition.dimensions().size();
     }
 

@@ -96,7 +96,6 @@ public final class ErasingWrite implements BufferedWrite {
                 requireNonNull(first.readEntry),
                 effective.getLast().cut.getCut().positions(),
                 rows,
-                !buffered.listParts().isEmpty(),
                 first.cut.getUserName()));
     }
 

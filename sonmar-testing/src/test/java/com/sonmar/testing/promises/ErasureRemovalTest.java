@@ -61,6 +61,48 @@ class ErasureRemovalTest {
         }
     }
 
+    @Test
+    void savedCutsKeepOnlyTheLogEntriesThatTheyRead(@TempDir Path directory) throws Exception {
+        Map<String, String> settings = Map.of(
+                "log.shards", "1", "tiering.interval", "1h", "cut.retention", "3s", "tiering.expiry-interval", "1h");
+        try (InProcessDatabase database = new InProcessDatabase(directory, settings)) {
+            SqlClient client = database.client;
+            // One offloaded object has the entries of both cuts, and the erased row's between them.
+            List.of(
+                            "CREATE TABLE t (email text)",
+                            "INSERT INTO t VALUES ('truncated')",
+                            "CALL sonmar.save_cut('earlier', sonmar.current_cut())",
+                            "TRUNCATE t",
+                            "INSERT INTO t VALUES ('%s'), ('%s')".formatted(ERASED_VALUE, KEPT_VALUE),
+                            "DELETE FROM t WHERE email = '%s'".formatted(ERASED_VALUE),
+                            "CALL sonmar.pause_tiering('t')",
+                            "CALL sonmar.compact('t')")
+                    .forEach(database::execute);
+            assertThat(client.queryValue("SELECT count(purged_at) FROM sonmar.erasures"))
+                    .isEqualTo("1");
+            List.of(
+                            "INSERT INTO t VALUES ('untiered')",
+                            "CALL sonmar.save_cut('later', sonmar.current_cut())",
+                            "CALL sonmar.resume_tiering('t')",
+                            "CALL sonmar.tier('t')",
+                            "CALL sonmar.backup()")
+                    .forEach(database::execute);
+            database.log.trim(database.readEndPositions()).join();
+
+            await().atMost(TIMEOUT).pollInterval(Duration.ofSeconds(1)).until(() -> {
+                client.execute("CALL sonmar.expire('t')");
+                return client.queryValue("SELECT count(removed_at) FROM sonmar.erasures")
+                        .equals("1");
+            });
+            assertThat(listObjectsWithValue(database, ERASED_VALUE)).isEmpty();
+            database.restartWorkers();
+            assertThat(client.queryRows("SELECT /*+ cut('earlier') */ email FROM t"))
+                    .containsExactly(List.of("truncated"));
+            assertThat(client.queryRows("SELECT /*+ cut('later') */ email FROM t"))
+                    .containsExactlyInAnyOrder(List.of(KEPT_VALUE), List.of("untiered"));
+        }
+    }
+
     private static List<String> listObjectsWithValue(InProcessDatabase database, String value) {
         ObjectStore store = database.archive.getStore();
         return store.list(store.toLocation("")).stream()

@@ -1,12 +1,23 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sonmar.archive.parquet.ParquetFileWriter;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testsupport.PostgresOracle;
+import com.sonmar.tiering.importer.ChangedFilePolicy;
+import com.sonmar.tiering.importer.Importer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,6 +208,30 @@ class ErasureTest extends TwoSessionFixture {
 
         importRow(directory, "u", 1, 1);
         assertRows("(SELECT id, n FROM u) u", "1:2");
+    }
+
+    @Test
+    void reloadRestoresNoRowThatIsErasedWhileItRuns(@TempDir Path directory) throws Exception {
+        first.execute("DROP TABLE u; CREATE TABLE u (id bigint, at date) WITH (time_column = 'at')");
+        long today = LocalDate.now(ZoneOffset.UTC).toEpochDay();
+        ParquetFileWriter writer = new ParquetFileWriter(
+                List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "at", DataType.DATE, false)));
+        writer.writeRowGroup(Batch.of(LongVector.of(1, 2, 3), LongVector.of(today - 100, today, today)));
+        List<Path> files = List.of(Files.write(directory.resolve("u.parquet"), writer.finishFile()));
+        Importer importer = new Importer(database.node.metadata(), database.log, database.archive.getStore(), line -> {
+            if (line.contains("was imported before")) {
+                database.execute("DELETE FROM u WHERE id = 2");
+            }
+        });
+        importer.importFiles("u", files, ChangedFilePolicy.REFUSE);
+        first.execute("ALTER TABLE u SET (retention = '30 days')");
+        first.execute("CALL sonmar.expire('u')");
+        first.execute("ALTER TABLE u RESET (retention)");
+
+        assertThatThrownBy(() -> importer.importFiles("u", files, ChangedFilePolicy.REPLACE, true))
+                .hasMessageContaining("run the import again");
+        importer.importFiles("u", files, ChangedFilePolicy.REFUSE);
+        assertRows("(SELECT id FROM u) u", "3");
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of files that were imported before, on a cluster whose bucket is not the default. */
 class RepeatedImportTest {
@@ -209,6 +210,80 @@ class RepeatedImportTest {
 
         assertAges(6, 7);
         assertThat(cluster.queryRows(query)).isEqualTo(loggedRows);
+    }
+
+    @Test
+    void changedFileRestoresAnErasedRowOnlyOnRequest() throws Exception {
+        createTable("");
+        writeFile("a.parquet", 1, 2);
+        writeFile("b.parquet", 3);
+        runImport(0, REFUSE);
+        cluster.execute("DELETE FROM t WHERE age = 2");
+        writeFile("b.parquet", 4);
+        runImport(0, REPLACE);
+        assertAges(1, 4);
+
+        writeFile("a.parquet", 2, 5);
+        assertThat(runImport(1, REPLACE)).contains("a.parquet", "erased", "--allow-erased-rows");
+        assertAges(1, 4);
+        ImportRunner.runImport(cluster, 0, "--table=t", REPLACE, "--allow-erased-rows", directory.toString());
+        assertAges(2, 4, 5);
+    }
+
+    @Test
+    void reloadKeepsAColumnThatAnEarlierReloadHasFilled() throws Exception {
+        createTable("");
+        Files.createDirectory(directory.resolve("region=7"));
+        writeFile("region=7/a.parquet", 7, 100);
+        runImport(0, REFUSE);
+        String[] expiry = {
+            "ALTER TABLE t SET (retention = '30 days')", "CALL sonmar.expire('t')", "ALTER TABLE t RESET (retention)"
+        };
+        cluster.execute(expiry);
+        cluster.execute("ALTER TABLE t ADD region bigint");
+        runImport(0, REFUSE);
+        cluster.execute(expiry);
+        cluster.execute("ALTER TABLE t RENAME region TO renamed");
+
+        assertThat(runImport(1, REFUSE)).contains("cannot reload", "a.parquet");
+        assertThat(cluster.queryRows("SELECT renamed FROM t")).containsExactly(List.of("7"));
+    }
+
+    @Test
+    void unchangedCopyRevivesNoReplacedRowAfterADirectoryColumnIsAdded() throws Exception {
+        createTable("");
+        Files.createDirectory(directory.resolve("region=7"));
+        writeFile("region=7/a.parquet", 1);
+        writeFile("region=7/b.parquet", 1);
+        runImport(0, REFUSE);
+        writeFile("region=7/a.parquet", 2);
+        ImportRunner.runImport(
+                cluster,
+                0,
+                "--table=t",
+                REPLACE,
+                directory.resolve("region=7/a.parquet").toString());
+        cluster.execute("ALTER TABLE t ADD region bigint");
+
+        for (String policy : List.of(REFUSE, REPLACE)) {
+            assertThat(runImport(1, policy)).contains("b.parquet", "corrected copy");
+        }
+        assertAges(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the file shares neither its path nor its content with its earlier version",
+            withExceptions = AssertionError.class)
+    void fileThatIsRenamedAndCorrectedReplacesItsRows() throws Exception {
+        createTable("");
+        writeFile("a.parquet", 1);
+        runImport(0, REFUSE);
+        Files.delete(directory.resolve("a.parquet"));
+        writeFile("b.parquet", 2);
+
+        runImport(0, REPLACE);
+        assertAges(2);
     }
 
     private static void createTable(String key) throws SQLException {

@@ -49,6 +49,7 @@ final class ImportPlanner {
     private final ImportPlan plan = new ImportPlan(
             new ArrayList<>(),
             new HashSet<>(),
+            new HashSet<>(),
             new ArrayList<>(),
             new ImportLedger.Copies(new HashMap<>(), new HashSet<>()));
 
@@ -97,9 +98,7 @@ final class ImportPlanner {
         }
         Roaring64NavigableMap liveRows = rows.readLiveImportRows(knownFiles.keySet());
         knownFiles.forEach((source, file) -> {
-            long missingRowCount = source.rowCount()
-                    - countRowsBelow(liveRows, source.firstImportRow() + source.rowCount())
-                    + countRowsBelow(liveRows, source.firstImportRow());
+            long missingRowCount = ImportedRows.countMissingRows(liveRows, source);
             if (missingRowCount == 0) {
                 return;
             }
@@ -117,7 +116,7 @@ final class ImportPlanner {
                             source.rowCount(),
                             isReloadable ? "removed by retention" : "updated, deleted or removed by retention"));
             if (isReloadable && missingRowCount > expiredRowCount) {
-                if (!file.getIdentity().suppliesColumnsOf(source)) {
+                if (!file.getIdentity().suppliesColumnsOf(source) || rows.hasValues(source, file.listNullColumns())) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                             "cannot reload the expired rows of %s, because its columns or directories no longer match the columns of table \"%s\" that they supplied; restore the names of those columns, or omit the file",
                             file.getPath(), table.name());
@@ -125,6 +124,7 @@ final class ImportPlanner {
                 file.getIdentity().adoptEntry(source);
                 plan.files().add(file);
                 plan.replacedSources().add(source);
+                plan.reloadedSources().add(source);
             } else if (expiredRowCount > 0) {
                 plan.expiredFiles().add(file);
             }
@@ -277,6 +277,9 @@ final class ImportPlanner {
         Set<Path> listedPaths = files.stream().map(SourceFile::getRealPath).collect(Collectors.toSet());
         for (SourceFile file : files) {
             List<ImportLedger.Source> versions = listVersions(file);
+            if (policy != ChangedFilePolicy.REFUSE) {
+                checkLastVersionKnown(file);
+            }
             if (versions.isEmpty() || (versions.contains(sourcesByFile.get(file)) && !wasRestored(file))) {
                 continue;
             }
@@ -303,6 +306,19 @@ final class ImportPlanner {
             progress.accept("Replacing the earlier version of " + file.getPath());
             plan.replacedSources().add(version);
             replacingFiles.add(file);
+        }
+    }
+
+    /** An entry without an origin does not show whether an earlier version has overwritten its file, or a link has returned to one. */
+    private void checkLastVersionKnown(SourceFile file) {
+        List<ImportLedger.Source> versions = listVersions(List.of(file.getRealPath()), file.getRealPath());
+        if (versions.contains(sourcesByFile.get(file))
+                && versions.getLast().origin() == null
+                && !versions.getLast().equals(sourcesByFile.get(file))
+                && !knownFiles.containsKey(versions.getLast())) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "%s has the content of an earlier version, and table \"%s\" also has %d rows of a later one, whose ledger entry does not show that it was the same file; DELETE those rows if they are outdated, and import without --changed-files",
+                    file.getPath(), table.name(), versions.getLast().rowCount());
         }
     }
 
@@ -410,9 +426,5 @@ final class ImportPlanner {
                             .count());
                 }));
         return expiredRowCount.sum();
-    }
-
-    private static long countRowsBelow(Roaring64NavigableMap importRows, long endRow) {
-        return endRow == 0 ? 0 : importRows.rankLong(endRow - 1);
     }
 }

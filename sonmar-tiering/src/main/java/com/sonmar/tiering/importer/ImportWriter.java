@@ -41,6 +41,9 @@ final class ImportWriter {
     private final Archive archive;
     private final TableDefinition table;
     private final long plannedTruncateVersion;
+    /** The replaced sources of which no row may have been erased when they are replaced. */
+    private final Set<ImportLedger.Source> unerasedSources;
+
     private final TaskLease lease;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
@@ -60,6 +63,7 @@ final class ImportWriter {
             Archive archive,
             TableDefinition table,
             long plannedTruncateVersion,
+            Set<ImportLedger.Source> unerasedSources,
             TaskLease lease,
             Consumer<String> progress) {
         this.metadata = metadata;
@@ -68,6 +72,7 @@ final class ImportWriter {
         this.table = table;
         this.lease = lease;
         this.plannedTruncateVersion = plannedTruncateVersion;
+        this.unerasedSources = unerasedSources;
         this.progress = progress;
         locations = new ObjectLocations(
                 ObjectLocations.getTableLocation(
@@ -140,6 +145,7 @@ final class ImportWriter {
                             "table \"%s\" was truncated during the import; run the import again", table.name());
                 }
                 ImportedRows rows = new ImportedRows(archive, head, pool);
+                rows.checkNoErasedRows(unerasedSources);
                 List<ArchiveFile> removedFiles = rows.findFiles(replacedSources);
                 List<WrittenFile> addedFiles = new ArrayList<>(pendingFiles);
                 addedFiles.addAll(rows.rewriteFiles(removedFiles, replacedSources, locations));

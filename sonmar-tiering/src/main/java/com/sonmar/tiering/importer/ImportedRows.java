@@ -13,6 +13,7 @@ import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -23,6 +24,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Reads and rewrites the imported rows of one snapshot, by their source. The caller holds a pin on the snapshot. */
@@ -72,6 +75,59 @@ final class ImportedRows {
                         .forEach(identity -> importRows.addLong(identity - ImportLedger.toRowIdentity(0))));
         importRows.runOptimize();
         return importRows;
+    }
+
+    /** Returns how many rows of {@code source} are not in {@code liveRows}, a result of {@link #readLiveImportRows(Collection)}. */
+    static long countMissingRows(Roaring64NavigableMap liveRows, ImportLedger.Source source) {
+        return source.rowCount()
+                - countRowsBelow(liveRows, source.firstImportRow() + source.rowCount())
+                + countRowsBelow(liveRows, source.firstImportRow());
+    }
+
+    private static long countRowsBelow(Roaring64NavigableMap importRows, long endRow) {
+        return endRow == 0 ? 0 : importRows.rankLong(endRow - 1);
+    }
+
+    /** Throws SQLSTATE 55000 if an erasure may have deleted a row of one of {@code sources}, which a replacement would restore. */
+    void checkNoErasedRows(Collection<ImportLedger.Source> sources) {
+        if (sources.isEmpty()) {
+            return;
+        }
+        ImportLedger ledger = archive.loadLedger(entry);
+        List<ImportLedger.Source> candidates =
+                sources.stream().filter(ledger::mayHaveErasedRows).toList();
+        Roaring64NavigableMap liveRows = readLiveImportRows(candidates);
+        for (ImportLedger.Source source : candidates) {
+            long missingRowCount = countMissingRows(liveRows, source);
+            if (missingRowCount > 0) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "table \"%s\" lacks %d of the %d rows of %s, which a DELETE or UPDATE may have erased, and loading the file would restore them; if it is unchanged, run the import again, and otherwise remove those rows from it and add --allow-erased-rows",
+                        table.name(), missingRowCount, source.rowCount(), source.path());
+            }
+        }
+    }
+
+    /** Returns whether a live row of {@code source} has a value in one of {@code columns}. */
+    boolean hasValues(ImportLedger.Source source, List<Integer> columns) {
+        if (columns.isEmpty()) {
+            return false;
+        }
+        RangeSet<Long> sourceRows = ImportLedger.getRowIdentities(List.of(source));
+        List<Integer> readColumns = new ArrayList<>(columns);
+        readColumns.add(HiddenColumn.ROW_IDENTITY.getIndex());
+        AtomicBoolean hasValue = new AtomicBoolean();
+        pool.runJobs(findFiles(List.of(source)), file -> {
+            reader.readLiveRowsExcept(
+                    table, file, readColumns, columns.size(), identity -> !sourceRows.contains(identity), rows -> {
+                        if (rows.columns().subList(0, columns.size()).stream()
+                                .anyMatch(column ->
+                                        !IntStream.range(0, rows.rowCount()).allMatch(column::isNull))) {
+                            hasValue.set(true);
+                        }
+                    });
+            return file;
+        });
+        return hasValue.get();
     }
 
     /** Returns the files that may have a row of {@code sources}. */

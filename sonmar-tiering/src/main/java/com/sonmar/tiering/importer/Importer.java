@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -55,6 +56,12 @@ public final class Importer {
      * a file and still excludes them, it throws SQLSTATE 55000 after it has imported the other files.
      */
     public ImportResult importFiles(String tableName, List<Path> paths, ChangedFilePolicy policy) {
+        return importFiles(tableName, paths, policy, false);
+    }
+
+    /** With {@code allowsErasedRows}, a changed file replaces its earlier version even if rows of that one were erased. */
+    public ImportResult importFiles(
+            String tableName, List<Path> paths, ChangedFilePolicy policy, boolean allowsErasedRows) {
         TableDefinition table =
                 metadata.getCatalogStore().readLatest().getTable(tableName).definition();
         try (WriterPool pool = new WriterPool(MAX_THREAD_COUNT)) {
@@ -64,6 +71,7 @@ public final class Importer {
             try (TaskLease lease = acquireLease(table)) {
                 ImportLedger ledger;
                 ImportPlan plan;
+                Set<ImportLedger.Source> unerasedSources;
                 long truncateVersion;
                 try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                     Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
@@ -80,13 +88,16 @@ public final class Importer {
                                     entry.definition(), metadata.getClock().instant()),
                             !table.isKeyed() || !archive.loadCoverage(entry).hasRows());
                     plan = planner.getPlan();
+                    unerasedSources = allowsErasedRows ? plan.reloadedSources() : plan.replacedSources();
+                    rows.checkNoErasedRows(unerasedSources);
                     if (table.isKeyed() && plan.changesTable()) {
                         UnwrittenTableGuard.checkNoLoggedWrite(archive, log, entry);
                         progress.accept("Checking that primary keys are unique");
                         new DuplicateKeyCheck(table, listKeySources(table, rows, plan), pool).checkKeys();
                     }
                 }
-                long rowCount = new ImportWriter(metadata, log, archive, table, truncateVersion, lease, progress)
+                long rowCount = new ImportWriter(
+                                metadata, log, archive, table, truncateVersion, unerasedSources, lease, progress)
                         .writeFiles(plan, ledger.findNextImportRow(), pool);
                 checkNoExpiredFile(table, plan, rowCount);
                 return new ImportResult(

@@ -3,6 +3,7 @@ package com.sonmar.tiering.importer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.parquet.ColumnChunkReader;
 import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
@@ -99,6 +100,12 @@ final class SourceFile {
 
     long getRowCount() {
         return footer.getRowCount();
+    }
+
+    /** Returns the table's columns that neither the file nor its directories give a value. */
+    List<Integer> listNullColumns() {
+        return List.copyOf(Maps.filterValues(constantsByTableColumn, value -> value.object() == null)
+                .keySet());
     }
 
     List<RowGroupMetadata> getRowGroups() {

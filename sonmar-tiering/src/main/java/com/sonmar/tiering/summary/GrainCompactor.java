@@ -1,5 +1,6 @@
 package com.sonmar.tiering.summary;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -8,6 +9,7 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SummaryStore;
 import com.sonmar.archive.TimePeriod;
 import com.sonmar.archive.summary.Summary;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.summary.CellLayout;
@@ -17,12 +19,14 @@ import com.sonmar.tiering.CompactionPlanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Bounds the files that a query opens and that the index names, for one table's summaries. It commits nothing.
@@ -126,6 +130,24 @@ final class GrainCompactor {
                                     grain.pages())
                             .replacePages(pages, writePages(pagedFiles));
                 }));
+    }
+
+    /** Returns the days on which a keyed table's {@code summary} has a cell of removed rows. It reads the coarsest grain. */
+    TimeRanges findRemovalDays(TableDefinition table, Summary summary) {
+        CellLayout layout = new CellLayout(table, summary.definition());
+        Summary.Grain grain = summary.grains().getLast();
+        Set<IntegerRange> days = new HashSet<>();
+        for (ArchiveFile file : Iterables.concat(grain.files(), store.loadFiles(grain.pages()))) {
+            merger.reader()
+                    .readLiveRows(layout.createCellTable(), file, List.of(0, layout.findRemovalColumn()), cells -> {
+                        long[] times = ((LongVector) cells.getColumn(0)).values();
+                        long[] isRemoval = ((LongVector) cells.getColumn(1)).values();
+                        IntStream.range(0, cells.rowCount())
+                                .filter(row -> isRemoval[row] != 0)
+                                .forEach(row -> days.add(new IntegerRange(times[row], times[row])));
+                    });
+        }
+        return SummaryTimes.fromRanges(List.copyOf(days)).alignOutward(SummaryTimes.DAY);
     }
 
     /** {@code copier} writes a file's cells at other times. */

@@ -7,6 +7,7 @@ import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.SnapshotChange;
@@ -125,6 +126,33 @@ public final class SummaryMaintainer {
                 .toList());
     }
 
+    /**
+     * Removes the cells that count erased rows, and on a keyed table the days with cells of deleted or replaced rows, which both
+     * have those rows' values. Backfills compute the days again.
+     */
+    public void purgeCells() {
+        access.runBesideRounds(base -> {
+            TableDefinition table = base.definition();
+            List<IntegerRange> days = new ArrayList<>();
+            for (Summary summary : archive.loadSummaries(base).summaries()) {
+                if (table.isKeyed() && summary.definition().matchesTable(table)) {
+                    days.addAll(SummaryTimes.toRanges(
+                            readUnlessDamaged(table, () -> compactor.findRemovalDays(table, summary))
+                                    .orElse(SummaryTimes.SUPPORTED)));
+                }
+            }
+            // An import or a TRUNCATE that commits first makes the cleanup start over.
+            boolean isDone = false;
+            while (!isDone) {
+                isDone = access.runOnHead(head -> {
+                    SummaryIndex index = createCleanIndex(head, SummaryTimes.fromRanges(days));
+                    return index.equals(archive.loadSummaries(head)) || commitIndex(head, index);
+                });
+            }
+            return base;
+        });
+    }
+
     /** Runs steps until no work is left. One thread calls it. */
     public void maintainSummaries() {
         boolean hasWorked = true;
@@ -135,7 +163,8 @@ public final class SummaryMaintainer {
 
     /** Does a bounded amount of each kind of work, and returns whether it has committed any. */
     boolean runStep() {
-        boolean hasWorked = needsCleanup(access.getCachedHead()) && access.runOnHead(this::cleanUpIndex);
+        boolean hasWorked = needsCleanup(access.getCachedHead())
+                && access.runOnHead(head -> commitIndex(head, createCleanIndex(head, TimeRanges.NONE)));
         if (access.getCachedHead().getSnapshotId() != compactSnapshotId) {
             hasWorked |= dropSurplusSummary(access.getCachedHead());
             hasWorked |= access.runBesideRounds(this::compactFiles);
@@ -201,19 +230,16 @@ public final class SummaryMaintainer {
                 && (!summary.declared() || access.listDeclarations().stream().anyMatch(summary::serves));
     }
 
-    /** Removes the cells of changed days, and the summaries of dropped views and columns. */
-    private boolean cleanUpIndex(TableEntry head) {
+    /** Removes the cells of changed days and of {@code otherDays}, and the summaries of dropped views and columns. */
+    private SummaryIndex createCleanIndex(TableEntry head, TimeRanges otherDays) {
         TableDefinition table = head.definition();
         SummaryIndex index = archive.loadSummaries(head);
-        TimeRanges changedDays = SummaryTimes.fromRanges(index.changedDays());
-        return commitIndex(
-                head,
-                SummaryIndex.of(index.summaries().stream()
-                        .filter(summary -> isNeeded(head, summary))
-                        .flatMap(summary ->
-                                readUnlessDamaged(table, () -> compactor.removeDays(table, summary, changedDays))
-                                        .stream())
-                        .toList()));
+        TimeRanges changedDays = SummaryTimes.fromRanges(index.changedDays()).unite(otherDays);
+        return SummaryIndex.of(index.summaries().stream()
+                .filter(summary -> isNeeded(head, summary))
+                .flatMap(summary ->
+                        readUnlessDamaged(table, () -> compactor.removeDays(table, summary, changedDays)).stream())
+                .toList());
     }
 
     private boolean dropSurplusSummary(TableEntry base) {

@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -208,6 +209,22 @@ class ImportIntegrityTest {
                     .map(SourceFile::getPath)
                     .containsExactly(unknown);
         }
+    }
+
+    @Test
+    void refusesToKeepALaterVersionWhoseEntryHasNoOrigin() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        List<ImportLedger.Source> versions = new ArrayList<>();
+        for (long id = 0; id < 2; id++) {
+            SourceFile file = new SourceFile(writeIds("a.parquet", id), table);
+            versions.add(
+                    new ImportLedger.Source(file.getDigest(), file.getPath().toString(), id, 1));
+        }
+        List<SourceFile> restored = List.of(new SourceFile(writeIds("a.parquet", 0), table));
+
+        assertThatThrownBy(() -> new ImportPlanner(
+                        table, new ImportLedger(versions), restored, ChangedFilePolicy.REPLACE, _ -> {}))
+                .hasMessageContaining("content of an earlier version");
     }
 
     @Test

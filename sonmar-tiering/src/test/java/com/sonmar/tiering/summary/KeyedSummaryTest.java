@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -92,6 +93,29 @@ class KeyedSummaryTest {
                         1L,
                         fixture.archive.loadSnapshot(fixture.getCachedHead()).getRowCount());
         checkCells();
+    }
+
+    @Test
+    void purgeLeavesNoCellOfARemovedRow() {
+        fixture.getMaintainer().maintainSummaries();
+        runRound(10, 0.001, true);
+        assertThat(listRemovalFlags()).contains(1L);
+
+        fixture.getMaintainer().purgeCells();
+        checkCells();
+        assertThat(listRemovalFlags()).doesNotContain(1L);
+        fixture.getMaintainer().maintainSummaries();
+        assertThat(SummaryTimes.findValidTimes(fixture.loadIndex(), getSummary()))
+                .isEqualTo(SummaryTimes.SUPPORTED);
+        assertThat(listRemovalFlags()).containsOnly(0L);
+        checkCells();
+    }
+
+    private List<Object> listRemovalFlags() {
+        return getSummary().grains().stream()
+                .map(grain -> fixture.readResults(getSummary(), grain))
+                .flatMap(cells -> IntStream.range(0, cells.rowCount()).mapToObj(cells.getColumn(2)::getObject))
+                .toList();
     }
 
     /** Deletes {@code deletedFraction} of the rows of all files, including the added ones. */
