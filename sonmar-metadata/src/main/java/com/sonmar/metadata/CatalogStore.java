@@ -67,6 +67,12 @@ public interface CatalogStore {
     /** Sets what decides the pending changes that this process ends. */
     void setArbiter(ChangeArbiter arbiter);
 
+    /**
+     * Throws SQLSTATE 53200 unless {@code edits} only remove objects, or fit the limit of DDL. It keeps the room beyond that limit, which
+     * empty versions and withdrawals of access may take, for tiering and for superusers.
+     */
+    void checkRoomForDdl(List<CatalogEdit> edits);
+
     /** Returns an ID that no table or object has, for a table whose rows are staged before a later version creates it. */
     long reserveTableId();
 

@@ -1,4 +1,5 @@
 package com.sonmar.testing;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -52,6 +53,29 @@ class MetadataHeapTest {
         assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 
+    @Test
+    void userCannotTakeTheRoomInWhichASuperuserRecovers() throws SQLException {
+        cluster.execute("CREATE USER ann", "CREATE TABLE events (id int) WITH (buckets = 1)", "GRANT READ ON events TO ann");
+        String statement = "ALTER ROLE ann SET application_name = '%s'".formatted(createRandomText());
+        try (SqlClient user = new SqlClient(cluster.openConnection());
+                SqlClient reader = new SqlClient(cluster.openConnection())) {
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            reader.queryValue("SELECT count(*) FROM events");
+            user.execute("SET ROLE ann");
+
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 500; index++) {
+                            user.execute(statement);
+                        }
+                    })
+                    .hasMessageContaining("the catalog is full");
+
+            user.assertFails("53200", "ALTER ROLE ann PASSWORD 'secret'");
+            cluster.execute("REVOKE READ ON events FROM ann", "ALTER ROLE ann NOLOGIN", "DROP USER ann");
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
     /** Returns how many replacements succeeded. */
     private int replaceViewUntilRefused(SqlClient client) throws SQLException {
         for (int version = 0; version < 500; version++) {
@@ -68,9 +92,13 @@ class MetadataHeapTest {
     }
 
     private String createViewStatement(int version) {
+        return "CREATE OR REPLACE VIEW large AS SELECT %d AS version, '%s'::text AS body"
+                .formatted(version, createRandomText());
+    }
+
+    private String createRandomText() {
         byte[] bytes = new byte[300_000];
         random.nextBytes(bytes);
-        return "CREATE OR REPLACE VIEW large AS SELECT %d AS version, '%s'::text AS body"
-                .formatted(version, Base64.getEncoder().encodeToString(bytes));
+        return Base64.getEncoder().encodeToString(bytes);
     }
 }

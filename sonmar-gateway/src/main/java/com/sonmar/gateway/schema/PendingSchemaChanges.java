@@ -184,6 +184,7 @@ public final class PendingSchemaChanges {
         if (tables.isEmpty() || findBoundary().isPresent()) {
             return null;
         }
+        store.checkRoomForDdl(List.of(CatalogEdit.NONE));
         long contentVersion = store.addContentVersion().getContentVersion();
         cuts.publish(contentVersion);
         return new TruncateBoundary(tables, contentVersion);
@@ -377,7 +378,11 @@ public final class PendingSchemaChanges {
                 draft.dropRelation(table.definition().id());
             }
         }
-        return draft.getEdits().isEmpty() ? List.of(CatalogEdit.NONE) : draft.getEdits();
+        List<CatalogEdit> edits = draft.getEdits().isEmpty() ? List.of(CatalogEdit.NONE) : draft.getEdits();
+        if (!steps.stream().allMatch(step -> new Permissions(step.author().user(), latest).isSuperuser())) {
+            store.checkRoomForDdl(edits);
+        }
+        return edits;
     }
 
     /** Applies {@code change} after checking it against the accounts of {@code draft}, which at the commit are the latest. */

@@ -1,4 +1,5 @@
 package com.sonmar.gateway.session;
+import com.sonmar.metadata.CatalogEdit;
 
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
@@ -167,6 +168,10 @@ final class PlannedStatement implements SessionStatement {
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
         StatementResult result = switch (bound) {
             case BoundStatement.Call call -> {
+                if (!session.getPermissions().isSuperuser()) {
+                    // A table's procedures add catalog versions.
+                    session.getServices().catalogStore().checkRoomForDdl(List.of(CatalogEdit.NONE));
+                }
                 new Procedures(session).callProcedure(call, values);
                 yield new StatementResult.Completion("CALL");
             }

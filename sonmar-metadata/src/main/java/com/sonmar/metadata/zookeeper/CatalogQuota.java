@@ -1,4 +1,6 @@
 package com.sonmar.metadata.zookeeper;
+import com.sonmar.metadata.CatalogStore;
+import org.jspecify.annotations.Nullable;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -20,8 +22,9 @@ import org.apache.zookeeper.ZooKeeper;
 
 /**
  * Bounds the retained catalog versions by the metadata servers' heap. The less a change can wait, the higher its limit, so that large
- * definitions leave room for small ones, and both for tiering. What frees room or withdraws access has no limit: expiry itself needs
- * a barrier to end an abandoned pin.
+ * definitions leave room for small ones, both for tiering, and all for the withdrawal of access. Only two changes have no limit: a
+ * removal, of which each object has one, and the empty version with which expiry ends an abandoned pin. Whatever lets a user cause a
+ * withdrawal or an empty version calls {@link #checkRoomForDdl} first.
  *
  * @param heapBytes the smallest heap of a metadata server; may block
  */
@@ -39,18 +42,19 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
 
     /** The kinds of change that have limits. */
     private enum Priority {
-        LARGE_DDL(6, 4),
-        SMALL_DDL(7, 5),
-        TIERING(8, 0);
+        LARGE_DDL(24, 4),
+        SMALL_DDL(28, 5),
+        TIERING(31, 0),
+        WITHDRAWAL(32, 6);
 
-        /** The limit of all versions, in eighths of the capacity. */
-        private final int capacityEighths;
+        /** The limit of all versions, in 32nds of the capacity. */
+        private final int capacityParts;
 
         /** The limit of what readers hold decoded, in sixteenths of the heap. Tiering adds nothing to that. */
         private final int definitionHeapSixteenths;
 
-        Priority(int capacityEighths, int definitionHeapSixteenths) {
-            this.capacityEighths = capacityEighths;
+        Priority(int capacityParts, int definitionHeapSixteenths) {
+            this.capacityParts = capacityParts;
             this.definitionHeapSixteenths = definitionHeapSixteenths;
         }
     }
@@ -58,7 +62,8 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
     /** Throws SQLSTATE 53200 if adding {@code changes} to {@code history} exceeds their limit. */
     void checkRoom(ZooKeeper zooKeeper, CatalogHistory history, List<CatalogChange> changes, boolean isTiering)
             throws KeeperException, InterruptedException {
-        if (findRefusal(history, changes, isTiering).isEmpty()) {
+        Priority priority = findPriority(changes, history.getLatest(), isTiering);
+        if (priority == null || findRefusal(history, changes, priority).isEmpty()) {
             return;
         }
         // The copy may still have versions that were removed.
@@ -67,37 +72,58 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
             // The new version may be an earlier attempt of this commit, whose files must stay.
             throw new KeeperException.BadVersionException(Znodes.CATALOG);
         }
-        if (findRefusal(stored, changes, isTiering).orElse(null) instanceof SonmarException refusal) {
+        if (findRefusal(stored, changes, priority).orElse(null) instanceof SonmarException refusal) {
             throw refusal;
         }
     }
 
-    private Optional<SonmarException> findRefusal(
-            CatalogHistory history, List<CatalogChange> changes, boolean isTiering) {
-        Catalog latest = history.getLatest();
-        if (changes.stream().allMatch(change -> isExempt(change.edit(), latest))) {
-            return Optional.empty();
+    /** See {@link CatalogStore#checkRoomForDdl}. */
+    void checkRoomForDdl(List<CatalogEdit> edits) {
+        CatalogHistory history = cache.getHistory();
+        if (edits.stream().allMatch(CatalogQuota::isRemoval)) {
+            return;
         }
-        long addedBytes = sumRetainedBytes(changes);
+        List<CatalogChange> changes =
+                edits.stream().map(edit -> new CatalogChange(0, 0, edit)).toList();
+        Priority priority = getDdlPriority(changes);
+        if (findRefusal(history, changes, priority).isPresent()
+                && findRefusal(cache.readHistory(CatalogCache.Scope.ALL_CHANGES), changes, priority).orElse(null)
+                        instanceof SonmarException refusal) {
+            throw refusal;
+        }
+    }
+
+    /** Returns null if {@code changes} have no limit. Dropping a role also withdraws its memberships. */
+    private static @Nullable Priority findPriority(List<CatalogChange> changes, Catalog latest, boolean isTiering) {
+        List<CatalogEdit> edits = changes.stream().map(CatalogChange::edit).filter(edit -> !edit.equals(CatalogEdit.NONE)).toList();
+        if (edits.stream().allMatch(edit -> isRemoval(edit) || isWithdrawal(edit, latest))) {
+            return edits.isEmpty() || edits.stream().anyMatch(CatalogQuota::isRemoval) ? null : Priority.WITHDRAWAL;
+        }
+        return isTiering ? Priority.TIERING : getDdlPriority(changes);
+    }
+
+    private static Priority getDdlPriority(List<CatalogChange> changes) {
+        return Math.max(sumRetainedBytes(changes), estimateColumnBytes(changes)) <= MAX_SMALL_DDL_BYTES
+                ? Priority.SMALL_DDL
+                : Priority.LARGE_DDL;
+    }
+
+    private Optional<SonmarException> findRefusal(
+            CatalogHistory history, List<CatalogChange> changes, Priority priority) {
         Iterable<CatalogChange> allChanges =
                 Iterables.concat(history.getChanges().values(), changes);
         long totalBytes = sumRetainedBytes(allChanges);
-        Priority priority = Priority.TIERING;
         long definitionBytes = 0;
-        if (!isTiering) {
-            long addedColumnBytes = estimateColumnBytes(changes);
-            priority = Math.max(addedBytes, addedColumnBytes) <= MAX_SMALL_DDL_BYTES
-                    ? Priority.SMALL_DDL
-                    : Priority.LARGE_DDL;
+        if (priority != Priority.TIERING) {
             definitionBytes = Math.max(
                     sumRetainedBytes(Iterables.filter(allChanges, CatalogChange::hasUnsharedObject)),
-                    addedColumnBytes > 0 ? estimateColumnBytes(allChanges) : 0);
+                    estimateColumnBytes(changes) > 0 ? estimateColumnBytes(allChanges) : 0);
         }
         if (Math.max(totalBytes, definitionBytes) <= UNCHECKED_BYTES) {
             return Optional.empty();
         }
         long minHeapBytes = heapBytes.getAsLong();
-        long totalLimitBytes = computeCapacityBytes(minHeapBytes) / 8 * priority.capacityEighths;
+        long totalLimitBytes = computeCapacityBytes(minHeapBytes) / 32 * priority.capacityParts;
         long definitionLimitBytes = minHeapBytes / 16 * priority.definitionHeapSixteenths;
         boolean fitsTotalLimit = totalBytes <= totalLimitBytes;
         if (fitsTotalLimit && definitionBytes <= definitionLimitBytes) {
@@ -107,8 +133,8 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
                 "the catalog is full: with this change of %d bytes, its definitions and its last %d versions would take %d bytes of"
                         + " a metadata node's heap, and the limit for such a change is %d bytes; retry after old versions have"
                         + " expired (cut.retention), drop unused tables, views or saved cuts, or give the metadata nodes more heap",
-                addedBytes,
-                latest.getVersion() - history.getHorizon(),
+                sumRetainedBytes(changes),
+                history.getLatest().getVersion() - history.getHorizon(),
                 fitsTotalLimit ? definitionBytes : totalBytes,
                 fitsTotalLimit ? definitionLimitBytes : totalLimitBytes));
     }
@@ -118,17 +144,17 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
         return (minHeapBytes - Math.min(RESERVED_HEAP_BYTES, minHeapBytes / 3)) / 3 * 2;
     }
 
-    /** Accepts a barrier's version, a removal, and a change of an account that adds no grant. */
-    private static boolean isExempt(CatalogEdit edit, Catalog latest) {
-        return switch (edit.object()) {
-            case null -> edit.entry() == null;
-            case Account account ->
-                latest.findAccount(account.name())
+    private static boolean isRemoval(CatalogEdit edit) {
+        return edit.object() == null && edit.entry() == null && !edit.equals(CatalogEdit.NONE);
+    }
+
+    /** Accepts a change of an account that adds no grant and no setting. */
+    private static boolean isWithdrawal(CatalogEdit edit, Catalog latest) {
+        return edit.object() instanceof Account account
+                && latest.findAccount(account.name())
                         .map(previous -> hasAllGrants(previous, account) && hasAllEntries(previous, account))
                         .orElseGet(() -> account.name().equals(Account.PUBLIC_NAME)
                                 && account.grants().isEmpty());
-            default -> false;
-        };
     }
 
     private static boolean hasAllGrants(Account account, Account other) {

@@ -107,7 +107,13 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     }
 
     @Override
+    public void checkRoomForDdl(List<CatalogEdit> edits) {
+        quota.checkRoomForDdl(edits);
+    }
+
+    @Override
     public long reserveTableId() {
+        checkRoomForDdl(List.of(CatalogEdit.NONE));
         return new CatalogCommit(cache, quota, pendingChanges, _ -> List.of(CatalogEdit.NONE), false, List.of())
                 .execute(session)
                 .getVersion();

@@ -155,7 +155,7 @@ class CatalogGrowthTest extends SingleServerTest {
     }
 
     @Test
-    void admitsBarriersDropsAndRevocationsAboveEveryLimit() {
+    void admitsBarriersAndDropsAboveEveryLimit() {
         ZooKeeperMetadataClient client = ensemble.connect("gateway");
         CatalogStore unbounded = client.getCatalogStore();
         long tableId = createTable(client, "events");
@@ -168,15 +168,34 @@ class CatalogGrowthTest extends SingleServerTest {
         long version = store.readLatest().getVersion();
 
         store.addContentVersion();
-        storeObject(store, new Account(reader.id(), "reader", "new", false, reader.grants()));
-        storeObject(store, new Account(reader.id(), "reader", "new", false, Map.of()));
-        storeObject(store, new Account(version + 4, Account.PUBLIC_NAME, null, false, Map.of()));
+        store.checkRoomForDdl(List.of(CatalogEdit.forRemoval(tableId)));
         store.dropTable(tableId);
+        store.editCatalog(_ -> List.of(CatalogEdit.forRemoval(reader.id())));
 
-        assertThat(store.readLatest().getVersion()).isEqualTo(version + 5);
+        assertThat(store.readLatest().getVersion()).isEqualTo(version + 3);
         assertThat(repeatUntilRefused(store, () -> storeObject(store, reader))).isZero();
-        Account writer = new Account(version + 6, "writer", null, false, Map.of());
-        assertThat(repeatUntilRefused(store, () -> storeObject(store, writer))).isZero();
+        assertThat(repeatUntilRefused(store, store::reserveTableId)).isZero();
+    }
+
+    @Test
+    void keepsBoundedRoomForWithdrawalsAboveTheLimitOfDdl() {
+        ZooKeeperMetadataClient client = ensemble.connect("gateway");
+        CatalogStore store = new ZooKeeperCatalogStore(client.getSession(), () -> HEAP_BYTES);
+        long tableId = createTable(client, "events");
+        Account reader = new Account(tableId + 1, "reader", "old", false, Map.of(tableId, Set.of(Privilege.READ)));
+        storeObject(store, reader);
+        for (int length : List.of(400_000, 30_000, 1000)) {
+            repeatUntilRefused(store, () -> store.editCatalog(_ -> List.of(createComment(tableId, length))));
+        }
+        long version = store.readLatest().getVersion();
+        Account revoked = new Account(reader.id(), "reader", "x".repeat(100_000), false, Map.of());
+
+        storeObject(store, new Account(reader.id(), "reader", "new", false, reader.grants()));
+        storeObject(store, new Account(version + 2, Account.PUBLIC_NAME, null, false, Map.of()));
+        assertThat(repeatUntilRefused(store, () -> store.checkRoomForDdl(List.of(CatalogEdit.forObject(revoked)))))
+                .isZero();
+        assertThat(repeatUntilRefused(store, () -> storeObject(store, revoked))).isBetween(10, 30);
+        assertThat(repeatUntilRefused(store, () -> storeObject(store, reader))).isZero();
     }
 
     /** The versions of many tiering tables take 7/16 of the heap, which is above the limit of definitions. */
