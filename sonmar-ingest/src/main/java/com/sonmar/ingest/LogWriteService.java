@@ -11,6 +11,7 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.mutation.EvaluationServices;
 import com.sonmar.ingest.transaction.TransactionFactory;
 import com.sonmar.log.LogClient;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,6 +68,16 @@ public final class LogWriteService implements WriteService {
     @Override
     public OptionalLong findCommittedVersion(TableDefinition table, String idempotencyKey) {
         return transactions.findCommittedVersion(table, idempotencyKey);
+    }
+
+    @Override
+    public boolean commitOutcome(String key, byte[] outcome, boolean overridesFullDisk) {
+        return transactions.commitOutcome(key, outcome, overridesFullDisk);
+    }
+
+    @Override
+    public Optional<byte[]> findOutcome(String key) {
+        return transactions.findOutcome(key);
     }
 
     /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. */

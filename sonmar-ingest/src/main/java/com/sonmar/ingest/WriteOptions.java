@@ -28,6 +28,9 @@ public record WriteOptions(
         @Nullable Supplier<String> syntaxText,
         @Nullable Cut freshCut,
         @Nullable ReturnedRows returnedRows) {
+    /** An idempotency key with this prefix names one send in the whole cluster. */
+    public static final String UNIQUE_KEY_PREFIX = "sonmar-unique:";
+
     /** @param executionId differs between any two executions of the statement with {@code digest}, also in different sessions */
     public record PrecedingDelete(HashCode digest, long executionId) {}
 

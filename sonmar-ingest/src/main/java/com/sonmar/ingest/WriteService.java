@@ -1,6 +1,7 @@
 package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -15,6 +16,16 @@ public interface WriteService extends AutoCloseable {
 
     /** Returns a catalog version whose names the write with {@code idempotencyKey} has used, if it has committed. */
     OptionalLong findCommittedVersion(TableDefinition table, String idempotencyKey);
+
+    /**
+     * Records {@code outcome} for a request that has no rows, for at least an hour. Returns false if {@code key} has one already.
+     *
+     * @param overridesFullDisk whether a full log disk makes it add a catalog version, whose barrier the log accepts, instead of failing
+     */
+    boolean commitOutcome(String key, byte[] outcome, boolean overridesFullDisk);
+
+    /** Returns what {@link #commitOutcome} has recorded. */
+    Optional<byte[]> findOutcome(String key);
 
     /** Commits one write as a transaction. */
     default CommitOutcome execute(WriteCommand command, WriteOptions options) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Interrupting a virtual thread that is blocked on a socket closes the socket, so the interrupt is deferred while
  * the thread is between {@link #enterSocketCall} and {@link #exitSocketCall}.
  */
-final class ConnectionCanceler {
+public final class ConnectionCanceler {
     private final Thread thread = Thread.currentThread();
     private final ScheduledExecutorService timer;
     private long operationId;
@@ -24,12 +24,12 @@ final class ConnectionCanceler {
     private @Nullable String reason;
     private @Nullable Future<?> timeoutTask;
 
-    ConnectionCanceler(ScheduledExecutorService timer) {
+    public ConnectionCanceler(ScheduledExecutorService timer) {
         this.timer = timer;
     }
 
     /** Starts a cancelable operation and ends the previous one. A zero {@code timeout} means none. */
-    synchronized void startOperation(Duration timeout) {
+    public synchronized void startOperation(Duration timeout) {
         endOperation();
         running = true;
         if (timeout.isPositive()) {
@@ -38,7 +38,7 @@ final class ConnectionCanceler {
         }
     }
 
-    synchronized void endOperation() {
+    public synchronized void endOperation() {
         operationId++;
         running = false;
         reason = null;
@@ -66,25 +66,25 @@ final class ConnectionCanceler {
         return running && isSameOperation;
     }
 
-    synchronized void throwIfCanceled() {
+    public synchronized void throwIfCanceled() {
         if (reason != null) {
             throw SqlState.QUERY_CANCELED.toException("canceling statement due to %s", reason);
         }
     }
 
     /** Returns {@code error}, with the reason as its message if this cancellation caused it. */
-    synchronized SonmarException explainError(SonmarException error) {
+    public synchronized SonmarException explainError(SonmarException error) {
         return reason != null && error.getState() == SqlState.QUERY_CANCELED
                 ? SqlState.QUERY_CANCELED.toException("canceling statement due to %s", reason)
                 : error;
     }
 
-    synchronized void enterSocketCall() {
+    public synchronized void enterSocketCall() {
         inSocketCall = true;
         Thread.interrupted();
     }
 
-    synchronized void exitSocketCall() {
+    public synchronized void exitSocketCall() {
         inSocketCall = false;
         if (reason != null) {
             thread.interrupt();

@@ -87,6 +87,10 @@ final class Portal implements AutoCloseable {
             throw new ResultTypeChangedException();
         }
         rowSender = new RowSender(rows, resultFormats, timeZone);
+        if (rows.isChange()) {
+            // Its rows may be encoded only after the commit.
+            rowSender.checkFormats();
+        }
         return rowSender;
     }
 

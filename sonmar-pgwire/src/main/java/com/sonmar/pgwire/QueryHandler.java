@@ -3,6 +3,7 @@ package com.sonmar.pgwire;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryReservation;
@@ -75,9 +76,10 @@ final class QueryHandler implements AutoCloseable {
             boolean isLast = index == parsed.size() - 1;
             if (executeStatement(parsed.get(index), List.of(), isLast) instanceof StatementResult.Rows rows) {
                 try (RowSender sender = new RowSender(rows, Formats.TEXT, session.getTimeZone())) {
-                    settleWriteGroup(rows, isLast);
-                    writer.writeRowDescription(rows.columns(), Formats.TEXT);
-                    sender.sendRows(writer, cancellation, Long.MAX_VALUE);
+                    settleWriteGroup(rows, isLast, () -> {
+                        writer.writeRowDescription(rows.columns(), Formats.TEXT);
+                        sender.sendRows(writer, cancellation, Long.MAX_VALUE);
+                    });
                 }
             }
         }
@@ -216,16 +218,15 @@ final class QueryHandler implements AutoCloseable {
             return;
         }
         activity.startQuery(portal.getPrepared().sql());
+        long maxRowCount = maxRows > 0 ? maxRows : Long.MAX_VALUE;
         if (sender != null) {
             reportWriteGroup();
+            sender.sendRows(writer, cancellation, maxRowCount);
         } else if (executeStatement(requireNonNull(statement), portal.getParameters(), isLast)
                 instanceof StatementResult.Rows rows) {
-            sender = portal.openRows(rows, session.getTimeZone());
-            settleWriteGroup(rows, isLast);
-        } else {
-            return;
+            RowSender openedSender = portal.openRows(rows, session.getTimeZone());
+            settleWriteGroup(rows, isLast, () -> openedSender.sendRows(writer, cancellation, maxRowCount));
         }
-        sender.sendRows(writer, cancellation, maxRows > 0 ? maxRows : Long.MAX_VALUE);
     }
 
     void closeTarget(MessageBody body) {
@@ -249,7 +250,8 @@ final class QueryHandler implements AutoCloseable {
 
     void commitWriteGroup() {
         if (session.hasWriteGroup()) {
-            writer.replaceHeldTags(session.commitWriteGroup());
+            List<String> tags = session.commitWriteGroup();
+            runAfterCommit(() -> writer.replaceHeldTags(tags));
         }
         releaseHeldOutput();
     }
@@ -314,13 +316,25 @@ final class QueryHandler implements AutoCloseable {
     }
 
     /** A write that ends its group commits before its rows are sent, so that a conflict can still change them. */
-    private void settleWriteGroup(StatementResult.Rows rows, boolean isLast) {
+    private void settleWriteGroup(StatementResult.Rows rows, boolean isLast, Runnable sendRows) {
         if (rows.isChange() && isLast && session.hasWriteGroup()) {
             commitWriteGroup();
             // A cancellation would now report a committed write as failed.
             cancellation.endOperation();
+            runAfterCommit(sendRows);
         } else {
             reportWriteGroup();
+            sendRows.run();
+        }
+    }
+
+    private static void runAfterCommit(Runnable acknowledgement) {
+        try {
+            acknowledgement.run();
+        } catch (ConnectionLostException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            throw AfterCommit.toError(e);
         }
     }
 

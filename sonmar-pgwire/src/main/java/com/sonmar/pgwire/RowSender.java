@@ -34,6 +34,15 @@ final class RowSender implements AutoCloseable {
         }
     }
 
+    /** Throws if a column's type has no encoding in its format. */
+    void checkFormats() {
+        for (int column = 0; column < types.length; column++) {
+            if (binaryFlags[column]) {
+                BinaryFormat.checkWritable(types[column]);
+            }
+        }
+    }
+
     /** Sends up to {@code maxRows} rows, then PortalSuspended or, only after the stream's clean end, CommandComplete. */
     void sendRows(MessageWriter writer, ConnectionCanceler cancellation, long maxRows) {
         long rowCount = 0;

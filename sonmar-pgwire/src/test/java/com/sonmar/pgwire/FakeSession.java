@@ -37,6 +37,7 @@ import java.util.stream.LongStream;
  * insert N | insert $1   buffers N; the commit of a group with a negative value fails
  * series N               returns 0 to N - 1, in batches of three
  * broken                 returns one batch and then fails
+ * returning              buffers 1, and then returns rows like broken
  * echo $1                returns its parameter
  * show NAME | set NAME VALUE | sleep | notice | BEGIN | COMMIT | copy in | copy out
  * </pre>
@@ -205,6 +206,12 @@ final class FakeSession implements Session {
                 case "series", "broken" -> {
                     return createRows(new SeriesStream(words.size() > 1 ? Integer.parseInt(words.get(1)) : -1));
                 }
+                case "returning" -> {
+                    bufferedValues.add(1L);
+                    reportedCount = bufferedValues.size();
+                    return new StatementResult.Rows(
+                            getColumns(), new SeriesStream(-1), rowCount -> "INSERT 0 " + rowCount, true);
+                }
                 case "echo" -> {
                     return createRows(createSingleRow(parameters.getFirst()));
                 }
@@ -244,7 +251,7 @@ final class FakeSession implements Session {
 
         private List<ResultColumn> getColumns() {
             return switch (words.getFirst()) {
-                case "series", "broken" -> List.of(new ResultColumn(store.seriesLabel, DataType.BIGINT));
+                case "series", "broken", "returning" -> List.of(new ResultColumn(store.seriesLabel, DataType.BIGINT));
                 case "echo" -> List.of(new ResultColumn("value", parameterTypes.getFirst()));
                 case "show" -> List.of(new ResultColumn("value", DataType.TEXT));
                 default -> null;

@@ -49,6 +49,15 @@ class MessageFlowTest {
     }
 
     @Test
+    void reportsAFailureAfterTheCommitAsAnUnknownOutcome() throws IOException {
+        assertThat(client.runQuery("returning; series 1")).endsWith("E:58030", "Z:I");
+        assertThat(store.committedGroups).isEmpty();
+
+        assertThat(client.runQuery("returning")).endsWith("E:40003", "Z:I");
+        assertThat(store.committedGroups).containsExactly(List.of(1L));
+    }
+
+    @Test
     void refusesOtherProtocolVersion() throws IOException {
         try (RawClient other = new RawClient(server.getPort())) {
             other.sendUntyped(2 << 16);

@@ -1,7 +1,7 @@
 package com.sonmar.testing;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.localcluster.NodeStatus;
@@ -55,7 +55,8 @@ class MetadataHeapTest {
 
     @Test
     void userCannotTakeTheRoomInWhichASuperuserRecovers() throws SQLException {
-        cluster.execute("CREATE USER ann", "CREATE TABLE events (id int) WITH (buckets = 1)", "GRANT READ ON events TO ann");
+        cluster.execute(
+                "CREATE USER ann", "CREATE TABLE events (id int) WITH (buckets = 1)", "GRANT READ ON events TO ann");
         String statement = "ALTER ROLE ann SET application_name = '%s'".formatted(createRandomText());
         try (SqlClient user = new SqlClient(cluster.openConnection());
                 SqlClient reader = new SqlClient(cluster.openConnection())) {

@@ -186,6 +186,17 @@ public final class BinaryFormat {
         }
     }
 
+    /** Throws SQLSTATE 0A000 if {@code type} has no binary output. */
+    public static void checkWritable(DataType type) {
+        if (type.elementType() instanceof DataType elementType) {
+            checkWritable(elementType);
+        } else if (TypeOids.isCatalogString(type) && type.precision() == 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "binary output of the type with OID %d is not supported; cast it to oid or text",
+                    TypeOids.getOid(type));
+        }
+    }
+
     private static void writeLong(DataType type, long value, ByteOutput output) {
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((int) value);
@@ -210,12 +221,8 @@ public final class BinaryFormat {
                 output.writeInt(days);
                 output.writeInt(months);
             }
-            case ByteString _
-            when TypeOids.isCatalogString(type) && type.precision() == 0 ->
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "binary output of the type with OID %d is not supported; cast it to oid or text",
-                        TypeOids.getOid(type));
             case ByteString(byte[] bytes) -> {
+                checkWritable(type);
                 if (type.kind() == TypeKind.JSONB) {
                     output.writeByte(JSONB_VERSION);
                 }

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.security.User;
+import com.sonmar.gateway.session.RoleSettings;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
@@ -40,19 +41,21 @@ record EventsEndpoint(SessionServices services) {
                     SqlState.PROTOCOL_VIOLATION,
                     "the request has neither Content-Length nor Transfer-Encoding");
         }
+        ContentEncoding encoding = getEncoding(headers);
+        InputFormat format = getFormat(headers);
+        RoleSettings settings = new RoleSettings(services, user);
+        String timeZone = format instanceof InputFormat.ArrowStream ? "UTC" : settings.getTimeZone();
         Upload upload = new Upload(
-                user,
-                tableName,
-                getEncoding(headers),
-                getFormat(headers),
-                new WriteOptions("UTC", headers.getFirst("Idempotency-Key")));
+                user, tableName, encoding, format, new WriteOptions(timeZone, headers.getFirst("Idempotency-Key")));
+        RequestTimeout timeout = new RequestTimeout(settings.getStatementTimeout());
         try {
+            InputStream input = timeout.guardBody(body);
             CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
                             && Longs.tryParse(length) instanceof Long byteCount
                             && byteCount >= 0
                             && byteCount <= MAX_RETAINED_BYTES
-                    ? writeAtCachedCatalog(upload, new BufferedInputStream(body, byteCount.intValue() + 1))
-                    : writeBody(upload, body, readFreshCatalog(), _ -> {});
+                    ? writeAtCachedCatalog(upload, new BufferedInputStream(input, byteCount.intValue() + 1))
+                    : writeBody(upload, input, readFreshCatalog(), _ -> {});
             long rowCount = outcome.rowCounts().getFirst();
             services.metrics().recordWrite(startNanos, rowCount);
             ObjectNode reply = JsonNodeFactory.instance.objectNode().put("rows", rowCount);
@@ -64,8 +67,10 @@ record EventsEndpoint(SessionServices services) {
                     new HttpFailure(HttpURLConnection.HTTP_CONFLICT, e.getState(), e.getMessage());
                 case PROGRAM_LIMIT_EXCEEDED ->
                     new HttpFailure(HttpURLConnection.HTTP_ENTITY_TOO_LARGE, e.getState(), e.getMessage());
-                default -> e;
+                default -> timeout.explainError(e);
             };
+        } finally {
+            timeout.close();
         }
     }
 
@@ -112,11 +117,12 @@ record EventsEndpoint(SessionServices services) {
     }
 
     private CommitOutcome writeBody(Upload upload, InputStream body, Catalog catalog, Consumer<Catalog> catalogCheck) {
-        try (InputStream input = upload.encoding().decodeBody(body);
-                WriteTransaction transaction = services.writeService().beginTransaction()) {
-            transaction.add(
-                    new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), input),
-                    upload.options());
+        try (WriteTransaction transaction = services.writeService().beginTransaction()) {
+            try (InputStream input = upload.encoding().decodeBody(body)) {
+                transaction.add(
+                        new WriteCommand.Load(findWritableTable(upload, catalog), upload.format(), input),
+                        upload.options());
+            }
             transaction.addCatalogCheck(catalogCheck);
             return transaction.commit(0);
         } catch (IOException e) {
@@ -132,7 +138,9 @@ record EventsEndpoint(SessionServices services) {
 
     private TableDefinition findWritableTable(Upload upload, Catalog catalog) {
         TableDefinition table = catalog.getTable(upload.tableName()).definition();
-        services.getPermissions(upload.user()).checkPrivilege(table, Privilege.WRITE);
+        RoleSettings settings = new RoleSettings(services, upload.user());
+        services.getPermissions(settings.getUser()).checkPrivilege(table, Privilege.WRITE);
+        settings.checkWritable("an upload");
         return table;
     }
 

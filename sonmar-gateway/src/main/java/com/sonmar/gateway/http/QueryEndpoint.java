@@ -1,5 +1,7 @@
 package com.sonmar.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -10,6 +12,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -30,6 +33,7 @@ import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/query}: one statement in a session of its own. The result is buffered, so that status 200 means that it is whole. */
 record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
@@ -37,6 +41,11 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
+
+    /** @param tag null for a result set */
+    private record Outcome(@Nullable String tag, boolean isChange, boolean isDuplicate) {}
+
+    private record RowOutput(JsonGenerator json, ResultBuffer buffer, RequestTimeout timeout) {}
 
     /** The reply is valid until {@code resultBudget} is closed. */
     HttpReply runQuery(User user, HttpExchange exchange, MemoryBudget resultBudget) throws IOException {
@@ -60,47 +69,71 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         Map<String, String> settings = Maps.filterValues(
                 Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, "")),
                 value -> !value.isEmpty());
+        boolean isCommitted = false;
         try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
                 GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
-                JsonGenerator json = MAPPER.createGenerator(output)) {
+                JsonGenerator json = MAPPER.createGenerator(output);
+                RequestTimeout timeout = new RequestTimeout(session.getStatementTimeout())) {
             session.startLogEntry(sql);
+            Outcome outcome;
             try {
                 session.reserveStatementMemory(sql);
                 Statement statement = RequestStatements.parseStatement(sql, cut);
-                if (key != null) {
-                    RequestStatements.checkIdempotencyKey(statement, key);
-                }
+                KeyedCommand command = key != null && RequestStatements.isKeyedCommand(statement, key)
+                        ? new KeyedCommand(services, user, key, sql)
+                        : null;
                 json.writeStartObject();
-                switch (executeStatement(session, statement, sql, exchange)) {
-                    case StatementResult.Rows rows -> {
-                        writeRows(rows.columns(), rows.batches(), json, output);
-                        if (rows.isChange()) {
-                            // The commit comes last, since a result that is too large must leave nothing written.
-                            session.reportWriteGroup();
-                            session.commitWriteGroup();
-                        }
-                    }
-                    case StatementResult.Completion completion -> {
-                        writeRows(List.of(), BatchStream.of(List.of()), json, output);
-                        json.writeStringField(
-                                "tag",
-                                session.hasWriteGroup()
-                                        ? session.commitWriteGroup().getFirst()
-                                        : completion.tag());
-                        if (session.isLastCommitDuplicate()) {
-                            json.writeBooleanField("duplicate", true);
-                        }
+                RowOutput rowOutput = new RowOutput(json, output, timeout);
+                if (command != null && command.recordStart().orElse(null) instanceof String earlierTag) {
+                    writeRows(List.of(), BatchStream.of(List.of()), rowOutput);
+                    outcome = new Outcome(earlierTag, true, true);
+                } else {
+                    outcome =
+                            completeStatement(session, executeStatement(session, statement, sql, exchange), rowOutput);
+                    if (command != null) {
+                        command.recordTag(requireNonNull(outcome.tag()));
                     }
                 }
-                json.writeStringField("cut", session.getLastCutToken());
-                json.writePOJOField("tables", session.listLastScannedTables());
-                json.writeEndObject();
             } catch (SonmarException e) {
-                session.logFailure(e);
-                throw e;
+                SonmarException error = timeout.explainError(e);
+                session.logFailure(error);
+                throw error;
             }
+            isCommitted = outcome.isChange();
+            if (outcome.tag() != null) {
+                json.writeStringField("tag", outcome.tag());
+            }
+            if (outcome.isDuplicate()) {
+                json.writeBooleanField("duplicate", true);
+            }
+            json.writeStringField("cut", session.getLastCutToken());
+            json.writePOJOField("tables", session.listLastScannedTables());
+            json.writeEndObject();
+        } catch (RuntimeException e) {
+            throw isCommitted ? AfterCommit.toError(e) : e;
         }
         return output.toReply();
+    }
+
+    /** The commit comes last, since a result that is too large must leave nothing written. */
+    private Outcome completeStatement(GatewaySession session, StatementResult result, RowOutput output)
+            throws IOException {
+        switch (result) {
+            case StatementResult.Rows rows -> {
+                writeRows(rows.columns(), rows.batches(), output);
+                if (rows.isChange()) {
+                    session.reportWriteGroup();
+                    session.commitWriteGroup();
+                }
+                return new Outcome(null, rows.isChange(), false);
+            }
+            case StatementResult.Completion completion -> {
+                writeRows(List.of(), BatchStream.of(List.of()), output);
+                String tag =
+                        session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag();
+                return new Outcome(tag, true, session.isLastCommitDuplicate());
+            }
+        }
     }
 
     /** Cancels a query whose client disconnects. A write goes on, since its client need not wait for the reply. */
@@ -151,8 +184,8 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         return field.textValue();
     }
 
-    private void writeRows(List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ResultBuffer output)
-            throws IOException {
+    private void writeRows(List<ResultColumn> columns, BatchStream batches, RowOutput output) throws IOException {
+        JsonGenerator json = output.json();
         try (batches) {
             json.writePOJOField(
                     "columns", columns.stream().map(ResultColumn::name).toList());
@@ -162,13 +195,14 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             json.writeArrayFieldStart("rows");
             JsonValueWriter values = new JsonValueWriter(json);
             for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
+                output.timeout().throwIfExpired();
                 for (int row = 0; row < batch.rowCount(); row++) {
                     json.writeStartArray();
                     for (int column = 0; column < columns.size(); column++) {
                         values.writeValue(columns.get(column).type(), batch.getColumn(column), row);
                     }
                     json.writeEndArray();
-                    if (output.getSizeInBytes() > limits.maxResultBytes()) {
+                    if (output.buffer().getSizeInBytes() > limits.maxResultBytes()) {
                         throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                                 "the result exceeds the limit of %d bytes; add a LIMIT or use the PostgreSQL protocol",
                                 limits.maxResultBytes());

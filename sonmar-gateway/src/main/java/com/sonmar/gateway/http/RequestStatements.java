@@ -1,6 +1,7 @@
 package com.sonmar.gateway.http;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.ingest.WriteOptions;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
@@ -32,22 +33,23 @@ final class RequestStatements {
         return statement;
     }
 
-    /** Throws if the retry of {@code statement} with {@code key} could change something twice. */
-    static void checkIdempotencyKey(Statement statement, String key) {
+    /** Returns whether {@code statement} needs a {@link KeyedCommand}. Throws if {@code key} cannot apply to it. */
+    static boolean isKeyedCommand(Statement statement, String key) {
         if (key.isEmpty()) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException("the header Idempotency-Key is empty");
         }
-        boolean isRepeatable = switch (statement) {
+        boolean isCommand = switch (statement) {
             case DataStatement data ->
-                data.kind() != DataStatement.Kind.CREATE_TABLE && data.kind() != DataStatement.Kind.CALL;
-            case Command.ShowSetting _, Command.ShowAll _ -> true;
-            default -> false;
+                data.kind() == DataStatement.Kind.CREATE_TABLE || data.kind() == DataStatement.Kind.CALL;
+            case Command.ShowSetting _, Command.ShowAll _ -> false;
+            default -> true;
         };
-        if (!isRepeatable) {
+        if (isCommand && !key.startsWith(WriteOptions.UNIQUE_KEY_PREFIX)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "Idempotency-Key \"%s\" applies only to INSERT, UPDATE, DELETE and MERGE; send this statement without it",
-                    key);
+                    "Idempotency-Key \"%s\" applies only to INSERT, UPDATE, DELETE and MERGE; send this statement without it, or with a key that starts with \"%s\"",
+                    key, WriteOptions.UNIQUE_KEY_PREFIX);
         }
+        return isCommand;
     }
 
     /** Returns the kind of session state that {@code command} changes or needs, or null if there is none. */

@@ -275,12 +275,12 @@ public final class GatewaySession implements Session {
 
     @Override
     public Duration getStatementTimeout() {
-        return getTimeout(SessionVariable.STATEMENT_TIMEOUT);
+        return variables.getTimeout(SessionVariable.STATEMENT_TIMEOUT);
     }
 
     @Override
     public Duration getIdleInTransactionTimeout() {
-        return getTimeout(SessionVariable.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+        return variables.getTimeout(SessionVariable.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
     }
 
     @Override
@@ -351,8 +351,7 @@ public final class GatewaySession implements Session {
 
     /** Returns the user with the role of SET ROLE. */
     User getUser() {
-        String roleName = variables.getValue(SessionVariable.ROLE);
-        return roleName.equals("none") ? user : new User(user.id(), user.name(), roleName);
+        return variables.applyRole(user);
     }
 
     /** Call it after the statement's cut round, which brings every acknowledged REVOKE into the cached catalog. */
@@ -493,10 +492,5 @@ public final class GatewaySession implements Session {
             throw SqlState.INVALID_PARAMETER_VALUE.toException("role \"%s\" does not exist", roleName);
         }
         new Permissions(new User(user.id(), user.name(), roleName), catalog).getCurrentRole();
-    }
-
-    private Duration getTimeout(SessionVariable variable) {
-        String value = variables.getValue(variable);
-        return value.equals("0") ? Duration.ZERO : Duration.ofMillis(SessionVariable.parseTimeoutMillis(value));
     }
 }

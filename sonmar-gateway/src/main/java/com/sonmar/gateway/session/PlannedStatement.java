@@ -1,5 +1,4 @@
 package com.sonmar.gateway.session;
-import com.sonmar.metadata.CatalogEdit;
 
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
@@ -20,6 +19,7 @@ import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.Reader;
 import com.sonmar.gateway.session.SessionCuts.Lease;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.SessionStatement;

@@ -12,6 +12,7 @@ import com.sonmar.gateway.schema.SchemaChange;
 import com.sonmar.gateway.schema.TemporaryRelations;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.AccountStatement;
@@ -19,6 +20,7 @@ import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SourceCommand;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Adds DDL to the session's transaction. */
@@ -54,7 +56,7 @@ record SchemaStatements(GatewaySession session) {
                 ? session.getServices().catalogStore().reserveTableId()
                 : 0;
         table = table.withIdentity(id, table.name());
-        String tagWithoutWrite = catalog.findView(table.name()).isPresent() ? "CREATE TABLE AS" : null;
+        String tagWithoutWrite = exists && findWritableTable(table.name()).isEmpty() ? "CREATE TABLE AS" : null;
         bufferChange(
                 hasRows ? tagWithoutWrite : "CREATE TABLE",
                 new SchemaChange.CreateTable(
@@ -64,6 +66,16 @@ record SchemaStatements(GatewaySession session) {
                                 create.defaults(), sql -> new ColumnDefault(sql, session.getTimeZone())))),
                 SqlState.DUPLICATE_TABLE);
         return exists ? null : table;
+    }
+
+    /** Returns the table that a skipped CREATE TABLE AS has found, if the role may write to it. */
+    Optional<TableDefinition> findWritableTable(String name) {
+        return session.getTransaction()
+                .getSchemaChanges()
+                .getCatalog(session.getCuts().getSharedCut())
+                .findTable(name)
+                .map(TableEntry::definition)
+                .filter(table -> session.getPermissions().hasPrivilege(table.id(), Privilege.WRITE));
     }
 
     /** A source has state outside the catalog, so its change is a transaction of its own. */

@@ -2,6 +2,8 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.security.User;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +73,24 @@ final class SessionVariables {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException("parameter \"%s\" cannot be a setting of a role", name);
         }
         resolveValue(variable, value);
+    }
+
+    /** Returns {@code user} with the role of SET ROLE. */
+    User applyRole(User user) {
+        String roleName = getValue(SessionVariable.ROLE);
+        return roleName.equals("none") ? user : new User(user.id(), user.name(), roleName);
+    }
+
+    Duration getTimeout(SessionVariable variable) {
+        String value = getValue(variable);
+        return value.equals("0") ? Duration.ZERO : Duration.ofMillis(SessionVariable.parseTimeoutMillis(value));
+    }
+
+    void checkWritable(String statementName) {
+        if (isOn(SessionVariable.TRANSACTION_READ_ONLY)) {
+            throw SqlState.READ_ONLY_SQL_TRANSACTION.toException(
+                    "cannot execute %s in a read-only transaction", statementName);
+        }
     }
 
     String getValue(SessionVariable variable) {

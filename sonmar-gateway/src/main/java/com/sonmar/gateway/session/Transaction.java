@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -195,10 +196,7 @@ final class Transaction {
     }
 
     void checkWritable(String statementName) {
-        if (variables.isOn(SessionVariable.TRANSACTION_READ_ONLY)) {
-            throw SqlState.READ_ONLY_SQL_TRANSACTION.toException(
-                    "cannot execute %s in a read-only transaction", statementName);
-        }
+        variables.checkWritable(statementName);
     }
 
     /** Records a query at {@code cut}, which is null if the client chose it. */
@@ -352,6 +350,14 @@ final class Transaction {
                             e.getMessage())
                     : e;
         }
+        try {
+            return endCommitted(outcome, keepsReads);
+        } catch (RuntimeException e) {
+            throw AfterCommit.toError(e);
+        }
+    }
+
+    private Result endCommitted(CommitOutcome outcome, boolean keepsReads) {
         if (!outcome.isDuplicate() && schemaChanges.createsTemporaryRelation()) {
             temporarySchema.markCommitted();
         }

@@ -6,7 +6,6 @@ import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -19,7 +18,6 @@ import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.BoundStatement;
@@ -29,7 +27,6 @@ import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -101,16 +98,15 @@ final class WriteStatements {
 
     /** IF NOT EXISTS may have found the table of an earlier attempt. A write of no rows lets the statement's key name its transaction. */
     private String addSkippedLoad(String tableName, DataStatement statement, List<Value> clientValues) {
-        Optional<TableEntry> entry = session.getTransaction()
-                .getSchemaChanges()
-                .getCatalog(session.getCuts().getSharedCut())
-                .findTable(tableName);
-        if (entry.isEmpty()
-                || !session.getPermissions()
-                        .hasPrivilege(entry.get().definition().id(), Privilege.WRITE)) {
+        if (!(new SchemaStatements(session).findWritableTable(tableName).orElse(null)
+                instanceof TableDefinition table)) {
+            if (takeIdempotencyKey() instanceof String key) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "idempotency key \"%s\" cannot be recorded, because relation \"%s\" exists and is not a table that the role may write to",
+                        key, tableName);
+            }
             return "CREATE TABLE AS";
         }
-        TableDefinition table = entry.get().definition();
         // Unlike a list of constants, a query reports the recorded row count in a retry.
         PlanNode noRows =
                 new PlanNode.Filter(new PlanNode.Values(table.getColumnTypes(), List.of()), Expressions.FALSE);

@@ -18,7 +18,6 @@ record IdempotencyKey(
         TableDefinition table,
         WriteOptions.@Nullable PrecedingDelete precedingDelete) {
     private static final int MAX_LENGTH = 1024;
-    private static final String UNIQUE_PREFIX = "sonmar-unique:";
 
     IdempotencyKey {
         if (clientKey.isEmpty() || clientKey.length() > MAX_LENGTH) {
@@ -29,7 +28,7 @@ record IdempotencyKey(
 
     /** Returns whether the key names one send in the whole cluster, whatever happens to its table. */
     boolean isUnique() {
-        return clientKey.startsWith(UNIQUE_PREFIX);
+        return clientKey.startsWith(WriteOptions.UNIQUE_KEY_PREFIX);
     }
 
     /** Returns the log's key in the scope of the table's ID. */

@@ -2,6 +2,8 @@ package com.sonmar.ingest.transaction;
 
 import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.ingest.IngestSettings;
@@ -12,13 +14,18 @@ import com.sonmar.ingest.append.WriteAdmission;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.mutation.EvaluationServices;
 import com.sonmar.ingest.mutation.StatementCombiner;
+import com.sonmar.metadata.CatalogEdit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Begins the transactions of one gateway. Thread-safe. */
 public final class TransactionFactory {
+    /** No log key of an {@link IdempotencyKey} starts with it. */
+    private static final String REQUEST_PREFIX = "request:";
+
     private final WriteContext context;
     private final StatementCombiner combiner;
 
@@ -37,6 +44,28 @@ public final class TransactionFactory {
 
     public WriteTransaction beginTransaction(WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         return new BufferedTransaction(context, combiner, permit, memory);
+    }
+
+    /** See {@link WriteService#commitOutcome}. */
+    public boolean commitOutcome(String key, byte[] outcome, boolean overridesFullDisk) {
+        CommitTerms terms = new CommitTerms();
+        CommitRunner runner = new CommitRunner(context, List.of(), terms, _ -> Map.of(REQUEST_PREFIX + key, outcome));
+        try {
+            return runner.runCommit().isEmpty();
+        } catch (SonmarException e) {
+            if (!overridesFullDisk || e.getState() != SqlState.DISK_FULL) {
+                throw e;
+            }
+            terms.editSource = _ -> List.of(CatalogEdit.NONE);
+            return runner.runCommit().isEmpty();
+        }
+    }
+
+    /** See {@link WriteService#findOutcome}. */
+    public Optional<byte[]> findOutcome(String key) {
+        String logKey = REQUEST_PREFIX + key;
+        return Optional.ofNullable(Futures.getResult(context.getLog().findOutcomes(List.of(logKey)))
+                .get(logKey));
     }
 
     /** See {@link WriteService#findCommittedVersion}. */

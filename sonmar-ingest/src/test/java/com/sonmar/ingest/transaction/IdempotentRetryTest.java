@@ -15,6 +15,7 @@ import com.sonmar.ingest.WriteService;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.log.CommitResult;
+import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.CatalogEdit;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,19 @@ class IdempotentRetryTest extends WriteFixture {
         }
         assertThat(cluster.readRows(EVENTS)).hasSize(rowCount);
         assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(EVENTS, 5), WITH_KEY));
+    }
+
+    @Test
+    void recordsAnOutcomeOnAFullDiskOnlyWithABarrier() {
+        cluster.commitHandler = request -> request.barrier() == null
+                ? CompletableFuture.completedFuture(
+                        new CommitResult.Refused(RefusalReason.DISK_FULL, "the disk is full"))
+                : cluster.log.commit(request);
+
+        assertFails(SqlState.DISK_FULL, () -> gateway.commitOutcome("key", new byte[] {1}, false));
+        assertThat(gateway.commitOutcome("key", new byte[] {2}, true)).isTrue();
+        assertThat(gateway.commitOutcome("key", new byte[] {3}, true)).isFalse();
+        assertThat(gateway.findOutcome("key")).hasValue(new byte[] {2});
     }
 
     @Test

@@ -1,6 +1,4 @@
 package com.sonmar.metadata.zookeeper;
-import com.sonmar.metadata.CatalogStore;
-import org.jspecify.annotations.Nullable;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -12,6 +10,7 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the retained catalog versions by the metadata servers' heap. The less a change can wait, the higher its limit, so that large
@@ -87,7 +87,8 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
                 edits.stream().map(edit -> new CatalogChange(0, 0, edit)).toList();
         Priority priority = getDdlPriority(changes);
         if (findRefusal(history, changes, priority).isPresent()
-                && findRefusal(cache.readHistory(CatalogCache.Scope.ALL_CHANGES), changes, priority).orElse(null)
+                && findRefusal(cache.readHistory(CatalogCache.Scope.ALL_CHANGES), changes, priority)
+                                .orElse(null)
                         instanceof SonmarException refusal) {
             throw refusal;
         }
@@ -95,7 +96,10 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
 
     /** Returns null if {@code changes} have no limit. Dropping a role also withdraws its memberships. */
     private static @Nullable Priority findPriority(List<CatalogChange> changes, Catalog latest, boolean isTiering) {
-        List<CatalogEdit> edits = changes.stream().map(CatalogChange::edit).filter(edit -> !edit.equals(CatalogEdit.NONE)).toList();
+        List<CatalogEdit> edits = changes.stream()
+                .map(CatalogChange::edit)
+                .filter(edit -> !edit.equals(CatalogEdit.NONE))
+                .toList();
         if (edits.stream().allMatch(edit -> isRemoval(edit) || isWithdrawal(edit, latest))) {
             return edits.isEmpty() || edits.stream().anyMatch(CatalogQuota::isRemoval) ? null : Priority.WITHDRAWAL;
         }

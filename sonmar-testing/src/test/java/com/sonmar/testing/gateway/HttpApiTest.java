@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.BaseEncoding;
 import com.google.common.primitives.Bytes;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.testing.SqlClient;
@@ -210,6 +211,60 @@ class HttpApiTest {
     }
 
     @Test
+    void runsOneSendOfDdlOrCallOnce() throws Exception {
+        cluster.execute("CREATE TABLE resent (id integer)");
+        String[] header = {"Idempotency-Key", "sonmar-unique:send"};
+        for (String sql : List.of(
+                "TRUNCATE resent",
+                "CALL sonmar.save_cut('resent', sonmar.current_cut())",
+                "CREATE TABLE resent_copy AS TABLE resent")) {
+            JsonNode first =
+                    MAPPER.readTree(sendQuery(Map.of("sql", sql), header).body());
+            cluster.execute("INSERT INTO resent VALUES (1)");
+            JsonNode second =
+                    MAPPER.readTree(sendQuery(Map.of("sql", sql), header).body());
+
+            assertThat(first.has("duplicate")).as(sql).isFalse();
+            assertThat(second.path("duplicate").asBoolean())
+                    .as(second.toString())
+                    .isTrue();
+            assertThat(second.get("tag")).isEqualTo(first.get("tag"));
+        }
+        assertThat(cluster.queryRows("TABLE resent")).hasSize(3);
+
+        assertError(sendQuery(Map.of("sql", "DROP TABLE resent_later"), header), 400, "42P01");
+        cluster.execute("CREATE TABLE resent_later (id integer)");
+        assertError(sendQuery(Map.of("sql", "DROP TABLE resent_later"), header), 503, "40003");
+        assertThat(cluster.queryRows("TABLE resent_later")).isEmpty();
+    }
+
+    @Test
+    void appliesTheSettingsOfTheRole() throws Exception {
+        cluster.execute(
+                "CREATE TABLE guarded (time timestamptz)",
+                "CREATE USER ann",
+                "GRANT WRITE ON guarded TO ann",
+                "ALTER ROLE ann SET TimeZone = 'Asia/Tokyo'");
+        String[] header = {
+            "Authorization", "Basic " + BaseEncoding.base64().encode("ann:".getBytes(StandardCharsets.UTF_8))
+        };
+        String row = "{\"time\": \"2024-01-01 09:00\"}\n";
+        assertThat(sendEvents("guarded", row, header).statusCode()).isEqualTo(200);
+
+        cluster.execute("ALTER ROLE ann SET default_transaction_read_only = on");
+        assertError(sendEvents("guarded", row, header), 400, "25006");
+
+        cluster.execute("ALTER ROLE ann RESET ALL", "ALTER ROLE ann SET statement_timeout = 1");
+        assertError(sendEvents("guarded", row.repeat(1_000_000), header), 503, "57014");
+        String slowQuery =
+                "SELECT count(*) FROM generate_series(1, 20000) a, generate_series(1, 20000) b WHERE (a + b) % 7 = 1";
+        assertError(sendQuery(Map.of("sql", slowQuery), header), 503, "57014");
+
+        assertThat(cluster.queryRows("SELECT time = '2024-01-01 00:00Z' FROM guarded"))
+                .containsExactly(List.of("t"));
+    }
+
+    @Test
     void everyNodeRefusesOtherOriginsAndHosts() throws Exception {
         for (NodeStatus node : cluster.getProcesses().getNodes()) {
             for (String path : List.of("/", "/metrics", "/sonmar?list-type=2")) {
@@ -254,8 +309,8 @@ class HttpApiTest {
         assertThat(cluster.sendGet(GATEWAY, tablesPath).body()).contains("\"pending\"");
     }
 
-    private static HttpResponse<String> sendQuery(Map<String, String> request) throws Exception {
-        return cluster.sendPost(GATEWAY, "/v1/query", MAPPER.writeValueAsString(request));
+    private static HttpResponse<String> sendQuery(Map<String, String> request, String... headers) throws Exception {
+        return cluster.sendPost(GATEWAY, "/v1/query", MAPPER.writeValueAsString(request), headers);
     }
 
     private static HttpResponse<String> sendEvents(String table, String body, String... headers) throws Exception {

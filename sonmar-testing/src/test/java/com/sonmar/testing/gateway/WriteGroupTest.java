@@ -248,6 +248,38 @@ class WriteGroupTest {
         return new String(client.readUntil(type), UTF_8);
     }
 
+    @Test
+    void returningClauseWithoutABinaryFormatWritesNothing() throws Exception {
+        short one = 1;
+        client.sendBytes(Bytes.concat(
+                createMessage('P', "", DELETE + " RETURNING pg_typeof(price)", NONE),
+                createMessage('B', "", "", NONE, NONE, one, one),
+                createMessage('E', "", 0),
+                createMessage('S')));
+
+        assertThat(readText('E')).contains("0A000");
+        client.readUntil('Z');
+        assertThat(cluster.queryRows("TABLE prices")).hasSize(2);
+    }
+
+    @Test
+    void skippedCreateTableAsCompletesForARoleThatCannotWriteTheTable() throws Exception {
+        cluster.execute(
+                "CREATE ROLE loader", "GRANT CREATE ON SCHEMA public TO loader", "GRANT ALL ON prices TO loader");
+        String skipped = "CREATE TABLE IF NOT EXISTS new_prices AS SELECT 1 AS id";
+        client.sendBytes(createMessage('Q', "SET ROLE loader"));
+        client.readUntil('Z');
+
+        client.sendBytes(createMessage('Q', "SET sonmar.idempotency_key = 'unrecorded'; " + skipped));
+        assertThat(readText('E')).contains("55000", "unrecorded");
+        client.readUntil('Z');
+        client.sendBytes(createMessage('Q', DELETE + "; " + skipped));
+
+        assertThat(List.of(readText('C'), readText('C'))).containsExactly("DELETE 1\0", "CREATE TABLE AS\0");
+        client.readUntil('Z');
+        assertThat(cluster.queryRows("TABLE prices")).hasSize(1);
+    }
+
     private void assertOutcome(boolean isCommitted) throws IOException, SQLException {
         if (!isCommitted) {
             assertThat(readText('E')).contains("23502");

@@ -182,6 +182,29 @@ class MonitoringTest {
         }
     }
 
+    /** Each request is sent twice, as the browser does when a connection closes before the reply. */
+    @Test
+    @OutsidePrograms.Required
+    void consoleAppliesAResentRequestOnce() throws SQLException {
+        try (ConsoleBrowser browser = ConsoleBrowser.openPage(getConsoleUri())) {
+            browser.driver().executeScript("""
+                    const send = window.fetch;
+                    window.fetch = (...request) => send(...request).then(() => send(...request));""");
+            for (List<String> statement : List.of(
+                    List.of("CREATE TABLE resent (id integer PRIMARY KEY, n integer)", "CREATE TABLE in"),
+                    List.of("INSERT INTO resent VALUES (1, 0)", "INSERT 0 1 in"),
+                    List.of(
+                            "MERGE INTO resent USING (SELECT 1 AS id) s ON resent.id = s.id WHEN MATCHED THEN UPDATE SET n = n + 1",
+                            "MERGE 1 in"),
+                    List.of("CALL sonmar.save_cut('resent', sonmar.current_cut())", "CALL in"),
+                    List.of("CALL sonmar.drop_cut('resent')", "CALL in"))) {
+                browser.runStatement(statement.getFirst());
+                browser.waitForText("#answer .status", statement.getLast());
+            }
+            assertThat(cluster.queryRows("SELECT n FROM resent")).containsExactly(List.of("1"));
+        }
+    }
+
     @Test
     @OutsidePrograms.Required
     void consoleChartsTheDemoTables() throws SQLException {

@@ -2,8 +2,6 @@ const NUMERIC_TYPE = /^(smallint|integer|bigint|real|double|numeric)[^[]*$/;
 const JSON_TYPE = /^jsonb?$/;
 const LOCAL_TIMESTAMP_TYPE = /^timestamp( without time zone)?(\[])?$/;
 const ROWS_START = '],"rows":[';
-const LEADING_COMMENT = /^(\s+|--.*|\/\*[^]*?\*\/|;)/;
-const WRITE_KEYWORD = /^(insert|update|delete|with)\b/i;
 
 /** No table or chart shows more rows. */
 export const MAX_SHOWN_ROW_COUNT = 2000;
@@ -18,7 +16,7 @@ export async function runQuery(sql, cut, signal) {
   try {
     response = await fetch(new URL('v1/query', location.origin + location.pathname), {
       method: 'POST',
-      headers: {'Content-Type': 'application/json', ...createKeyHeader(sql)},
+      headers: {'Content-Type': 'application/json', 'Idempotency-Key': createIdempotencyKey()},
       body: JSON.stringify({sql, cut: cut || null}),
       signal,
     });
@@ -55,12 +53,9 @@ export function quoteIdentifier(name) {
   return `"${name.replaceAll('"', '""')}"`;
 }
 
-/** A browser repeats a request whose connection closes before the reply, so a write needs an idempotency key. DDL accepts none. */
-function createKeyHeader(sql) {
-  while (LEADING_COMMENT.test(sql)) {
-    sql = sql.replace(LEADING_COMMENT, '');
-  }
-  return WRITE_KEYWORD.test(sql) ? {'Idempotency-Key': `console-${crypto.getRandomValues(new Uint32Array(4)).join('-')}`} : {};
+/** A browser repeats a request whose connection closes before the reply, so each has a key. A query ignores it. */
+function createIdempotencyKey() {
+  return `sonmar-unique:console-${crypto.getRandomValues(new Uint32Array(4)).join('-')}`;
 }
 
 /** Returns the first rows of the array that starts `rowsText`, with exact numbers. That takes too long for all rows. */
