@@ -38,6 +38,7 @@ public final class FunctionRegistry {
         DateExtractionFunctions.register(this);
         RangeSearch.register(this);
         SessionFunctions.register(this);
+        ZonedCalls.register(this);
         StringFunctions.register(this);
         PatternFunctions.register(this);
         RegexFunctions.register(this);

@@ -84,6 +84,11 @@ public final class SqlTimeZone {
         return new SqlTimeZone(name, ZoneOffset.ofTotalSeconds(offsetSeconds).getRules());
     }
 
+    /** Returns a name for which {@link #ofExpression} returns the rules that {@link #of} has returned. */
+    public String getExpressionName() {
+        return TimeZoneNames.toExpressionName(name);
+    }
+
     /** Returns the canonical name, which {@link #of} accepts for a zone that it returned. */
     public String getName() {
         return name;

@@ -22,6 +22,9 @@ final class TimeZoneNames {
     /** The IANA names that the JDK omits. */
     private static final Set<String> FIXED_ZONE_NAMES = Set.of("EST", "MST", "HST");
 
+    /** The IANA zones with daylight saving time whose names are also abbreviations. In an expression, a leading colon selects the zone. */
+    private static final Set<String> AMBIGUOUS_NAMES = Set.of("CET", "EET", "MET", "WET");
+
     private static final Map<String, SqlTimeZone> ABBREVIATIONS = parseAbbreviations("""
             Z=0 ZULU=0 UT=0 UTC=0 UCT=0 GMT=0 WET=0 BST=1 CET=1 MET=1 MEZ=1 WAT=1 CEST=2 MEST=2 MESZ=2 EET=2 IST=2 \
             SAST=2 EEST=3 EAT=3 PKT=5 ICT=7 AWST=8 HKT=8 PHT=8 JST=9 KST=9 ACST=9.5 AEST=10 ACDT=10.5 AEDT=11 NZST=12 \
@@ -54,8 +57,15 @@ final class TimeZoneNames {
         return zone;
     }
 
+    static String toExpressionName(String name) {
+        return AMBIGUOUS_NAMES.contains(name) ? ":" + name : name;
+    }
+
     static @Nullable SqlTimeZone findInExpression(String name) {
         String key = name.toUpperCase(Locale.ROOT);
+        if (key.startsWith(":")) {
+            return findIanaZone(key.substring(1));
+        }
         SqlTimeZone zone = ABBREVIATIONS.containsKey(key) ? ABBREVIATIONS.get(key) : findIanaZone(key);
         return zone != null ? zone : findPosixZone(key);
     }

@@ -122,7 +122,7 @@ final class AccessRows {
                                                 .map(id -> id == RowPolicy.PUBLIC_ID ? 0 : ObjectIds.forUser(id))
                                                 .sorted()
                                                 .toList())
-                                .set("polqual", formatCondition(policy))));
+                                .set("polqual", snapshot.formatCondition(table, policy))));
     }
 
     static Stream<CatalogRow> listPolicyDefinitions(CatalogSnapshot snapshot) {
@@ -143,7 +143,7 @@ final class AccessRows {
                                                 .sorted()
                                                 .toList())
                                 .set("cmd", policy.selectOnly() ? "SELECT" : "ALL")
-                                .set("qual", formatCondition(policy))));
+                                .set("qual", snapshot.formatCondition(table, policy))));
     }
 
     /** Returns {@code relacl}. */
@@ -229,10 +229,6 @@ final class AccessRows {
 
     private static String quoteRoleName(String name) {
         return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
-    }
-
-    private static String formatCondition(RowPolicy policy) {
-        return "(" + policy.condition().sql() + ")";
     }
 
     private static @Nullable List<String> listSettings(Account role) {

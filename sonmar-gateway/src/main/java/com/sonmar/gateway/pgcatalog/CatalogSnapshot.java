@@ -9,7 +9,9 @@ import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ColumnDefault;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.common.security.RowPolicy;
 import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.Roles;
@@ -17,6 +19,7 @@ import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.sql.binder.ExpressionDefinitions;
 import com.sonmar.sql.binder.ViewDefinition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -56,12 +59,17 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** Returns null for a system table. pg_dump removes the last character, which is a semicolon. */
     @Nullable
     String formatViewDefinition(CatalogRelation relation) {
-        return relation.view() == null
-                ? null
-                : ViewDefinition.formatQuery(
-                                relation.view(),
-                                new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null))
-                        + ";";
+        return relation.view() == null ? null : ViewDefinition.formatQuery(relation.view(), createLookup()) + ";";
+    }
+
+    String formatCondition(CatalogRelation table, RowPolicy policy) {
+        TableDefinition definition =
+                context.getCatalog().getTable(table.access().relationId()).definition();
+        return "(" + ExpressionDefinitions.formatCondition(definition, policy.condition(), createLookup()) + ")";
+    }
+
+    CatalogLookup createLookup() {
+        return new CatalogLookup(context.getCatalog(), systemTables, context.getSearchPath(), null);
     }
 
     Stream<Account> streamUsers() {
@@ -75,7 +83,7 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
                                 .getColumnDefaults(relation.access().relationId())
                                 .get(column.id())
                         instanceof ColumnDefault value
-                ? value.sql()
+                ? ExpressionDefinitions.formatDefault(column, value)
                 : null;
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.gateway.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import com.sonmar.sql.binder.ViewDefinition;
 import java.util.stream.Stream;
 
 /** The rows of {@code pg_catalog} from which clients learn what a view reads, and which objects are built in. */
@@ -45,7 +46,19 @@ final class DependencyRows {
                                 .map(source -> ObjectIds.forRelation(source.relationId()))
                                 .distinct()
                                 .sorted()
-                                .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))));
+                                .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))),
+                streamStoredViews(snapshot).flatMap(view -> listKeyDependencies(snapshot, view)));
+    }
+
+    /** From these, pg_dump defines a view after the primary keys that its GROUP BY needs. */
+    private static Stream<CatalogRow> listKeyDependencies(CatalogSnapshot snapshot, CatalogRelation view) {
+        return ViewDefinition.findGroupedKeyTables(requireNonNull(view.view()), snapshot.createLookup()).stream()
+                .map(tableId -> createDependency(
+                        ObjectIds.PG_REWRITE,
+                        getRuleOid(view),
+                        ObjectIds.PG_CONSTRAINT,
+                        ObjectIds.forRelation(tableId) + 1,
+                        "n"));
     }
 
     private static Stream<CatalogRelation> streamStoredViews(CatalogSnapshot snapshot) {

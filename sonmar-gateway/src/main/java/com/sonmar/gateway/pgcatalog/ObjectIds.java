@@ -19,6 +19,7 @@ final class ObjectIds {
     static final long DEFAULT_COLLATION = 100;
     static final long DEFAULT_TABLESPACE = 1663;
     static final long PG_CLASS = 1259;
+    static final long PG_CONSTRAINT = 2606;
     static final long PG_NAMESPACE = 2615;
     static final long PG_REWRITE = 2618;
     static final long PG_EXTENSION = 3079;
@@ -41,7 +42,7 @@ final class ObjectIds {
             "pg_database",
             1262L,
             "pg_constraint",
-            2606L,
+            PG_CONSTRAINT,
             "pg_index",
             2610L,
             "pg_namespace",

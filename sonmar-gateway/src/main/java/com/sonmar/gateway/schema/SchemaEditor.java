@@ -1,5 +1,8 @@
 package com.sonmar.gateway.schema;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -201,10 +204,10 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     private void checkNoCycle(View view, long sourceId) {
-        if (view.dependsOn(sourceId)) {
+        Traverser<Long> dependents = Traverser.forGraph(id -> Lists.transform(draft.findDependentViews(id), View::id));
+        if (Streams.stream(dependents.breadthFirst(sourceId)).anyMatch(view::dependsOn)) {
             throw SqlState.INVALID_OBJECT_DEFINITION.toException("view \"%s\" would depend on itself", view.name());
         }
-        draft.findDependentViews(sourceId).forEach(dependent -> checkNoCycle(view, dependent.id()));
     }
 
     private void setComment(SchemaCommand.SetComment comment) {

@@ -18,7 +18,8 @@ import com.sonmar.incremental.summary.SummaryQuery;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.sql.Views;
+import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.statement.BoundStatement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -38,7 +39,11 @@ final class SummaryDeclarations {
 
     /** Throws SQLSTATE 0A000 unless a summary can answer {@code view}, which {@code lookup} has. */
     static DeclaredSummary deriveSummary(View view, CatalogLookup lookup) {
-        PlanNode.Aggregate aggregate = findAggregate(Views.planView(view, lookup));
+        BoundStatement.Query bound = StatementBinder.bindView(view, lookup, true);
+        if (!bound.parameters().sessionValues().isEmpty()) {
+            throw createError(view, "its query must not depend on the session, as current_user and current_setting do");
+        }
+        PlanNode.Aggregate aggregate = findAggregate(bound.plan());
         TableDefinition table = aggregate == null ? null : findScannedTable(aggregate.input());
         if (aggregate == null
                 || table == null

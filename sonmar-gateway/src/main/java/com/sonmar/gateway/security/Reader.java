@@ -1,8 +1,11 @@
 package com.sonmar.gateway.security;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.Schema;
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.Privilege;
@@ -71,12 +74,32 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         }
         Set<Integer> columnIds =
                 canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
+        boolean needsCurrentTime = hasToken && !canReadSources(view);
         if (columnIds != null && columnIds.isEmpty()) {
-            return new ReadAccess(null, null, false, readerId, false, false);
+            return new ReadAccess(
+                    null, null, false, readerId, false, needsCurrentTime && readerId != ReadAccess.CURRENT_USER_ID);
         }
         boolean isBarrier =
                 access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
-        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier, false);
+        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier, needsCurrentTime);
+    }
+
+    /** Returns whether the current user may read all that {@code view} does, so that the view hides nothing from it. */
+    private boolean canReadSources(View view) {
+        Catalog latest = permissions.catalog();
+        Traverser<Long> sources = Traverser.forGraph(id -> latest.findView(id).stream()
+                .filter(_ -> id == view.id() || !canReadRelation(id))
+                .flatMap(source -> source.sources().values().stream())
+                .map(Source::relationId)
+                .toList());
+        return Streams.stream(sources.breadthFirst(view.id()))
+                .allMatch(id -> latest.findView(id).isPresent() || canReadRelation(id));
+    }
+
+    private boolean canReadRelation(long relationId) {
+        return permissions.hasPrivilege(relationId, Privilege.READ)
+                && permissions.findPolicies(relationId) == null
+                && canUseSchema(relationId, permissions, permissions.catalog());
     }
 
     /** A dropped relation needs the schema that it has in {@code definitions}. If that is dropped too, its ownership has ended. */

@@ -58,6 +58,8 @@ enum SessionVariable {
     LOCK_TIMEOUT("lock_timeout", "0", SessionVariable::parseTimeout),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null),
+    /** pg_dump sets it, and quotes the names of its own statements. Those in stored texts stay as they were written. */
+    QUOTE_ALL_IDENTIFIERS("quote_all_identifiers", "off", SessionVariable::parseBoolean),
     ROLE("role", "none", value -> value),
     ROW_SECURITY("row_security", "on", SessionVariable::parseBoolean),
     /** PostgreSQL's default starts with "$user", which would make clients take the schema sonmar for visible. */

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SchemaEditorTest {
     private final CatalogDraft draft = new CatalogDraft(Catalog.EMPTY, new SystemTables());
@@ -84,6 +85,21 @@ class SchemaEditorTest {
 
         assertThatCode(checkPolicy.apply("staging")).doesNotThrowAnyException();
         assertThatThrownBy(checkPolicy.apply("mart")).hasMessageContaining("a subquery that reads the row");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void checksEachDependentViewForACycleOnce() {
+        replaceView("SELECT 1 AS n");
+        for (long id = 2; id < 80; id++) {
+            Map<String, Source> sources =
+                    Map.of("a", new Source(id - 1, Map.of()), "b", new Source(Math.max(1, id - 2), Map.of()));
+            draft.applyEdit(CatalogEdit.forObject(new View(id, "v" + id, "SELECT", List.of(), sources, null, null)));
+        }
+
+        replaceView("SELECT 2 AS n");
+
+        assertThatThrownBy(() -> replaceView("SELECT 3 AS n FROM v79")).hasMessageContaining("would depend on itself");
     }
 
     private TableDefinition createTable(long id, String name) {

@@ -44,7 +44,7 @@ public final class DeniedColumns {
                 }));
     }
 
-    private static boolean isMarker(Expression node) {
+    public static boolean isMarker(Expression node) {
         return node instanceof Expression.Call call && call.function().equals(FUNCTION);
     }
 }

@@ -160,7 +160,12 @@ final class Coercions {
     private Expression prepareOperand(Expression operand, DataType target) {
         DataType source = operand.type();
         if (target.kind().isOidAlias() && isString(source)) {
-            return sqlFunctions.inlineCall(target + "in", List.of(operand));
+            Expression name = target.kind() == TypeKind.REGCLASS
+                            && source.kind() == TypeKind.UNKNOWN
+                            && operand instanceof Constant(Value literal)
+                    ? new Constant(relations.qualifyLiteral(literal))
+                    : operand;
+            return sqlFunctions.inlineCall(target + "in", List.of(name));
         }
         if (source.kind().isOidAlias() && isString(target)) {
             return sqlFunctions.inlineCall(source + "out", List.of(operand));

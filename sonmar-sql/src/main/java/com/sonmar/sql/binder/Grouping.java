@@ -195,13 +195,19 @@ final class Grouping {
     private void addDependentColumn(ColumnReference column) {
         for (Scope.Table table : scope.tables()) {
             for (Scope.Field field : table.fields()) {
-                if (field.value().equals(column)
-                        && (table.primaryKey().isEmpty()
-                                || !sets.stream().allMatch(set -> set.containsAll(table.primaryKey())))) {
+                if (!field.value().equals(column)) {
+                    continue;
+                }
+                if (table.primaryKey().isEmpty()
+                        || !sets.stream().allMatch(set -> set.containsAll(table.primaryKey()))) {
                     throw SqlState.GROUPING_ERROR.toException(
                             "column \"%s.%s\" must appear in the GROUP BY clause or be used in an aggregate function",
                             table.name(), field.name());
                 }
+                context.getNamedRelations()
+                        .recordUse(uses -> uses.findRelation(table)
+                                .ifPresent(relation -> uses.groupedKeyTableIds()
+                                        .add(relation.source().relationId())));
             }
         }
         keyIndexes.put(column, keyIndexes.size());

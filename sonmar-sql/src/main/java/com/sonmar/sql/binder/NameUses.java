@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param columns the names that denote a column of one of {@code relations}
  * @param outputs the output columns of each select item
  * @param literalOffsets the offset of each literal, by the identity of its value
- * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone
+ * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone, and the qualified name of each {@code regclass} that the search path does not find
  * @param omittedSystemColumns the columns that its system tables have gained since
+ * @param groupedKeyTableIds the tables whose primary key lets it read a column that is not grouped
  */
 record NameUses(
         String sql,
@@ -30,7 +32,8 @@ record NameUses(
         Map<SelectItem, List<Output>> outputs,
         IdentityHashMap<Value, Integer> literalOffsets,
         IdentityHashMap<Value, String> zonedLiterals,
-        Set<String> omittedSystemColumns) {
+        Set<String> omittedSystemColumns,
+        Set<Long> groupedKeyTableIds) {
     /** {@code table} is null unless a star selects the output from one table. */
     record Output(String label, Scope.@Nullable Table table) {}
 
@@ -42,7 +45,8 @@ record NameUses(
                 new HashMap<>(),
                 new IdentityHashMap<>(),
                 new IdentityHashMap<>(),
-                new HashSet<>());
+                new HashSet<>(),
+                new TreeSet<>());
     }
 
     void addColumn(ColumnName column, Scope scope, Scope.Field field) {

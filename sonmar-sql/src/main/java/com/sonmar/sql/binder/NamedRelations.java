@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
+
 import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -10,6 +12,8 @@ import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.parser.SqlParser;
@@ -115,6 +119,12 @@ final class NamedRelations {
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
         if (query.outputs().size() != view.columns().size()) {
             throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
+        }
+        if (view.summary() != null && view.timeZone() instanceof String timeZone) {
+            query = BoundQuery.of(new ViewZoneRewriter(timeZone).rewriteRelation(query.toRelation()), query.names());
+        }
+        if (access.hasToken()) {
+            query = BoundQuery.of(new ViewTimeRewriter(context).rewriteRelation(query.toRelation()), query.names());
         }
         BoundQuery visible = new ReadRestrictions(context, access).restrictView(query, view);
         return new BoundQuery(visible.input(), names, visible.outputs());
@@ -253,6 +263,40 @@ final class NamedRelations {
         return !policyTableIds.isEmpty();
     }
 
+    /** Returns the current, qualified name of the relation that a {@code regclass} literal denotes, or else the literal. It is a source like any other. */
+    Value qualifyLiteral(Value literal) {
+        TableReference reference = literal.object() instanceof Object text
+                ? SqlParser.parseRelationName(text.toString()).orElse(null)
+                : null;
+        if (reference == null || isSystemTable(reference)) {
+            return literal;
+        }
+        String storedName = findSource(reference) instanceof Source source
+                ? tables.findViewById(source.relationId())
+                        .map(View::name)
+                        .orElseGet(() -> getStoredTable(getTable(reference)).name())
+                : resolveName(reference);
+        if (findSource(reference) == null
+                && tables.findTable(storedName).isEmpty()
+                && tables.findView(storedName).isEmpty()) {
+            return literal;
+        }
+        RelationName current = tables.splitName(storedName);
+        String name = quoteIdentifier(Objects.requireNonNull(current.schema())) + "." + quoteIdentifier(current.name());
+        if (uses != null && !resolveName(reference).equals(storedName)) {
+            uses.zonedLiterals().put(literal, name);
+        }
+        return new Value(literal.type(), ByteString.ofUtf8(name));
+    }
+
+    RelationUse createPolicyTableUse(TableDefinition table, RowPolicy.Condition condition) {
+        return createUse(
+                new TableReference(RelationUse.NO_OFFSET, null, condition.tableName(), null),
+                new Source(table.id(), condition.columnNames()),
+                table.name(),
+                table.columns());
+    }
+
     String resolveNewName(String encodedName) {
         return tables.resolveNewName(RelationName.decode(encodedName));
     }
@@ -310,7 +354,11 @@ final class NamedRelations {
 
     /** Runs {@code binding} with the names of {@code condition}, which is a policy of {@code table}. */
     Expression bindPolicyText(
-            BindContext context, TableDefinition table, RowPolicy.Condition condition, Supplier<Expression> binding) {
+            BindContext context,
+            TableDefinition table,
+            RowPolicy.Condition condition,
+            @Nullable NameUses textUses,
+            Supplier<Expression> binding) {
         if (!policyTableIds.add(table.id())) {
             throw SqlState.INVALID_OBJECT_DEFINITION.toException(
                     "infinite recursion detected in policy for relation \"%s\"", table.name());
@@ -318,7 +366,7 @@ final class NamedRelations {
         Map<Long, TableDefinition> outerTablesById = Map.copyOf(storedTablesById);
         RelationName tableName = new RelationName(tables.splitName(table.name()).schema(), condition.tableName());
         try {
-            return bindStoredText(context, condition.sources(), condition.timeZone(), null, tableName, binding);
+            return bindStoredText(context, condition.sources(), condition.timeZone(), textUses, tableName, binding);
         } finally {
             storedTablesById.putAll(outerTablesById);
             policyTableIds.remove(table.id());
@@ -330,12 +378,12 @@ final class NamedRelations {
     }
 
     /** Returns {@code value} in the type of {@code column}. */
-    Expression bindDefault(BindContext context, Column column, ColumnDefault value) {
+    Expression bindDefault(BindContext context, Column column, ColumnDefault value, @Nullable NameUses textUses) {
         return bindStoredText(
                 context,
                 Map.of(),
                 value.timeZone(),
-                null,
+                textUses,
                 null,
                 () -> context.getCoercions()
                         .coerceToColumn(

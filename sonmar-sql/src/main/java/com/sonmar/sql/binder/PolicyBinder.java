@@ -11,6 +11,7 @@ import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a table's row policies to one condition without subqueries, which the session evaluates first instead. The condition is thus the first
@@ -19,12 +20,22 @@ import java.util.function.IntFunction;
  * @param columns the value of each column of {@code table}, by index
  */
 record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expression> columns) {
+    static PolicyBinder createForScan(BindContext context, TableDefinition table) {
+        return new PolicyBinder(
+                context,
+                table,
+                new FromBinder(Environment.of(context))
+                        .bindScan(table, null)
+                        .relation()
+                        .getColumns()::get);
+    }
+
     /** A row must satisfy a permissive policy and every restrictive one. */
     Expression bindPolicies(List<RowPolicy> policies, boolean hasToken) {
         List<Expression> alternatives = new ArrayList<>();
         List<Expression> conjuncts = new ArrayList<>();
-        policies.forEach(
-                policy -> (policy.permissive() ? alternatives : conjuncts).add(bindCondition(policy.condition())));
+        policies.forEach(policy ->
+                (policy.permissive() ? alternatives : conjuncts).add(bindCondition(policy.condition(), null)));
         conjuncts.addFirst(Expressions.or(alternatives));
         Expression condition = Expressions.and(conjuncts);
         return hasToken ? Expressions.rewrite(condition, this::replaceCutValue) : condition;
@@ -40,11 +51,11 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                     "a cut token is not supported with a policy of table \"%s\" that calls age(column) or converts a text column to a time",
                     table.name());
         }
-        return createParameter(node, ReadAccess.CURRENT_USER_ID);
+        return createParameter(context, node, ReadAccess.CURRENT_USER_ID);
     }
 
-    Expression bindCondition(RowPolicy.Condition condition) {
-
+    /** {@code uses} receives the names of the text. */
+    Expression bindCondition(RowPolicy.Condition condition, @Nullable NameUses uses) {
         List<String> names = new ArrayList<>();
         List<Expression> values = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
@@ -55,12 +66,18 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
         }
         // The table may have moved to another schema.
         Scope scope = Scope.of(condition.tableName(), names, values).withSchema(_ -> true);
+        if (uses != null) {
+            RelationUse own = context.getNamedRelations().createPolicyTableUse(table, condition);
+            uses.relations().put(own.reference(), own);
+            scope = scope.withReference(own.reference(), names);
+        }
         ExpressionBinder binder = new ExpressionBinder(Environment.of(context), scope, Clause.WHERE);
         Expression bound = context.getNamedRelations()
                 .bindPolicyText(
                         context,
                         table,
                         condition,
+                        uses,
                         () -> binder.bindCondition("POLICY", SqlParser.parseExpression(condition.sql())));
         if (Expressions.containsVolatile(bound)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException("a volatile function in a policy is not supported");
@@ -80,7 +97,7 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
         }
         long readerId = context.getNamedRelations().getReaderId();
         if (operands.isEmpty()) {
-            return createParameter(node, readerId);
+            return createParameter(context, node, readerId);
         }
         Expression array = SubqueryBinder.collectArray(
                 subquery.relation(),
@@ -92,10 +109,11 @@ record PolicyBinder(BindContext context, TableDefinition table, IntFunction<Expr
                                 List.of(),
                                 output.type()));
         return context.getCoercions()
-                .createCall("= any", List.of(operands.getFirst(), createParameter(array, readerId)));
+                .createCall("= any", List.of(operands.getFirst(), createParameter(context, array, readerId)));
     }
 
-    private Expression createParameter(Expression subquery, long readerId) {
+    /** Returns a parameter that the session sets to the value of {@code subquery} at a fresh cut. */
+    static Expression createParameter(BindContext context, Expression subquery, long readerId) {
         RowSource row = new RowSource(context, context.getRelations().createSingleRow());
         Expression value = row.resolve(subquery);
         return context.getParameters()

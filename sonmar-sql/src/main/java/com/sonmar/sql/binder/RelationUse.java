@@ -16,6 +16,13 @@ record RelationUse(
         String currentName,
         boolean isInScope,
         List<Column> currentColumns) {
+    /** The offset of the table of a policy, whose text has no FROM item for it. */
+    static final int NO_OFFSET = -1;
+
+    boolean hasFromItem() {
+        return reference.offset() != NO_OFFSET;
+    }
+
     /** Returns the reference's alias without the aliases of dropped columns. Column IDs ascend in column order. */
     @Nullable
     Alias getCurrentAlias() {

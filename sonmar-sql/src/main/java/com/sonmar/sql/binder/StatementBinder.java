@@ -77,21 +77,14 @@ public final class StatementBinder {
 
     /** Throws unless {@code value} is a valid default of {@code column}. */
     public static void checkDefault(Column column, ColumnDefault value) {
-        BindContext context = new BindContext(SqlParser.parseViewQuery("SELECT"), _ -> Optional.empty(), List.of());
-        context.getNamedRelations().bindDefault(context, column, value);
+        BindContext context = ExpressionDefinitions.createContext(_ -> Optional.empty());
+        context.getNamedRelations().bindDefault(context, column, value, null);
     }
 
     /** Throws unless {@code condition} is a valid row policy of {@code table}. */
     public static void checkPolicy(TableDefinition table, RowPolicy.Condition condition, TableLookup tables) {
-        BindContext context = new BindContext(SqlParser.parseViewQuery("SELECT"), tables, List.of());
-        new PolicyBinder(
-                        context,
-                        table,
-                        new FromBinder(Environment.of(context))
-                                .bindScan(table, null)
-                                .relation()
-                                .getColumns()::get)
-                .bindCondition(condition);
+        PolicyBinder.createForScan(ExpressionDefinitions.createContext(tables), table)
+                .bindCondition(condition, null);
     }
 
     private BoundStatement bindStatement(StatementNode syntax) {

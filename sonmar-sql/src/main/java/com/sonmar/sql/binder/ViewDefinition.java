@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,15 @@ public final class ViewDefinition {
                 .planText(view.sql(), view.sources(), definition.uses)
                 .map(definition::findEquivalentText)
                 .orElse(view.sql());
+    }
+
+    /** Returns the IDs of the tables on whose primary key the GROUP BY of {@code view} depends. */
+    public static Set<Long> findGroupedKeyTables(View view, TableLookup tables) {
+        ViewDefinition definition = new ViewDefinition(view, tables);
+        return definition
+                .planText(view.sql(), view.sources(), definition.uses)
+                .map(_ -> definition.uses.groupedKeyTableIds())
+                .orElse(Set.of());
     }
 
     /** Returns the text of the first style that gives {@code expectedPlan}, or else of the last. */

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Adapts a view's text to the current names and columns of its relations, in one {@link Style}. */
+/** Adapts the text of a view, policy or default to the current names and columns of its relations, in one {@link Style}. */
 final class ViewTextRewriter {
     /** How the text refers to an altered relation, from the most readable style to the most general. */
     enum Style {
@@ -49,7 +49,7 @@ final class ViewTextRewriter {
 
     /** Returns the text, in which each select item has its entry of {@code newLabels}, or else keeps its labels. */
     String rewriteText(Map<SelectItem, List<String>> newLabels) {
-        uses.relations().values().forEach(this::rewriteRelation);
+        uses.relations().values().stream().filter(RelationUse::hasFromItem).forEach(this::rewriteRelation);
         uses.columns().forEach(this::rewriteColumn);
         uses.zonedLiterals()
                 .forEach((literal, text) -> Optional.ofNullable(
@@ -143,7 +143,7 @@ final class ViewTextRewriter {
     }
 
     private boolean getsAlias(RelationUse relation) {
-        return style != Style.CURRENT_NAMES && relation.isAltered();
+        return style != Style.CURRENT_NAMES && relation.hasFromItem() && relation.isAltered();
     }
 
     /** An alias has no schema. If the text has used one to tell the relation from another of its name, the alias is unique instead. */
@@ -160,7 +160,7 @@ final class ViewTextRewriter {
     }
 
     private String getColumnName(RelationUse relation, String textName) {
-        return style == Style.CURRENT_NAMES ? relation.getCurrentColumnName(textName) : textName;
+        return getsAlias(relation) ? textName : relation.getCurrentColumnName(textName);
     }
 
     private static String formatCurrentName(RelationUse relation) {

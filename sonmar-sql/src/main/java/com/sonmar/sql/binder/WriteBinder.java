@@ -337,7 +337,7 @@ final class WriteBinder {
         Column column = table.columns().get(index);
         NamedRelations relations = context.getNamedRelations();
         return relations.getColumnDefaults(table).get(column.id()) instanceof ColumnDefault value
-                ? relations.bindDefault(context, column, value)
+                ? relations.bindDefault(context, column, value, null)
                 : Coercions.UNTYPED_NULL;
     }
 

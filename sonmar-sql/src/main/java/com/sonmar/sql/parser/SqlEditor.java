@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Replaces disjoint parts of a SQL text, and keeps the rest as it was written. Offsets refer to the original text. */
@@ -85,6 +86,18 @@ public final class SqlEditor {
         if (tokens.get(index).matches("table")) {
             replaceTokens(index, index, "SELECT " + selectList + " FROM");
         }
+    }
+
+    /** Returns whether one of {@code keywords} is outside all parentheses. */
+    public boolean hasOuterKeyword(Set<String> keywords) {
+        int depth = 0;
+        for (Token token : tokens) {
+            depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+            if (depth == 0 && token.isKeywordIn(keywords)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public String buildText() {

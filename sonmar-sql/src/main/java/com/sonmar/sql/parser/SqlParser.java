@@ -2,6 +2,7 @@ package com.sonmar.sql.parser;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.sql.statement.AccountStatement;
@@ -11,6 +12,7 @@ import com.sonmar.sql.statement.DataStatement.Kind;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.StatementNode;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,17 @@ public final class SqlParser {
         return new QueryParser(new SqlParser(text).tokens, shape)
                 .getExpressionParser()
                 .parseExpression();
+    }
+
+    /** Returns nothing unless {@code text} is the name of a relation. */
+    public static Optional<FromItem.TableReference> parseRelationName(String text) {
+        try {
+            TokenStream tokens = new SqlParser(text).tokens;
+            FromItem.TableReference name = new QueryParser(tokens, new ShapeBuilder()).parseTableName();
+            return tokens.peek().kind() == Token.Kind.END ? Optional.of(name) : Optional.empty();
+        } catch (SonmarException e) {
+            return Optional.empty();
+        }
     }
 
     public static DataType parseType(String text) {

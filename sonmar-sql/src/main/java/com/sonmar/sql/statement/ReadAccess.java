@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejectsPolicies whether a policy on this relation, or one that reads it, is an error, as with {@code row_security} off
  * @param sourceReaderId the role with whose rights a view reads its sources
  * @param isBarrier whether a view has the option {@code security_barrier}
- * @param hasToken whether {@code policies} apply at a cut that the client has chosen, whose timestamp they must not use
+ * @param hasToken whether the client has chosen the cut, whose timestamp {@code policies}, or a view that may hide rows from it, must not use
  */
 public record ReadAccess(
         @Nullable Set<Integer> columnIds,

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import com.sonmar.testing.operations.OutsidePrograms;
+import com.sonmar.union.Cut;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -525,6 +526,39 @@ class AccessControlTest {
                 assertThat(vic.queryRows("TABLE papers")).containsExactly(List.of("listed"));
                 vic.execute("COMMIT");
                 assertThat(vic.queryRows(query)).containsExactly(List.of("listed"));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT n FROM embargoed WHERE at <= now()",
+                "SELECT n FROM embargoed WHERE at <= now() AND at::text::date <= 'today' AND age(at) > '-1 day' AND random() < 2",
+                "SELECT n FROM embargoed e WHERE EXISTS (SELECT WHERE e.at::timestamp <= localtimestamp)",
+                "SELECT n FROM embargoed GROUP BY n HAVING max(at) <= 'now'"
+            })
+    void hidesTheRowsOfAViewByTheCurrentTime(String query) throws Exception {
+        try (SqlClient admin = openClient("sonmar")) {
+            admin.execute("""
+                    CREATE USER reader; CREATE SCHEMA press; GRANT USAGE ON SCHEMA press TO reader; SET search_path = press;
+                    CREATE TABLE embargoed AS SELECT 1 AS n, now() - interval '1 second' AS at UNION ALL SELECT 2, now() + interval '3 days';
+                    CREATE VIEW published AS %s; CREATE VIEW listed AS TABLE published; GRANT SELECT ON published, listed TO reader""".formatted(query));
+            Cut cut = Cut.parseToken(admin.queryValue("SELECT sonmar.current_cut()"));
+            String token = new Cut(
+                            cut.catalogVersion(),
+                            cut.positions(),
+                            cut.timestampMicros() - Duration.ofMinutes(10).toNanos() / 1000)
+                    .toToken();
+            try (SqlClient reader = openClient("reader")) {
+                reader.execute("SET sonmar.cut = '" + token + "'");
+                assertThat(reader.queryRows("TABLE press.published")).containsExactly(List.of("1"));
+                assertThat(reader.queryRows("TABLE press.listed")).containsExactly(List.of("1"));
+
+                admin.execute("GRANT SELECT ON embargoed TO reader");
+                assertThat(reader.queryRows("TABLE press.listed")).isEmpty();
+            } finally {
+                admin.execute("DROP SCHEMA press CASCADE; DROP USER reader");
             }
         }
     }

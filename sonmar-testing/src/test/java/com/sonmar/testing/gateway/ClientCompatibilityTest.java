@@ -190,6 +190,62 @@ class ClientCompatibilityTest {
     }
 
     @Test
+    @OutsidePrograms.Required
+    void postgresRestoresTheMeaningOfDumpedDefinitions() throws Exception {
+        String restoredUrl = SERVERS.getPostgresUrl().replaceFirst("sonmar$", "defined");
+        List<String> queries = List.of(
+                "INSERT INTO desk.tickets (id) VALUES (9) RETURNING opened, due IS NOT NULL, urgent",
+                "TABLE desk.by_key",
+                "TABLE desk.described");
+        try (SqlClient sonmar = new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl()));
+                SqlClient postgres = new SqlClient(ComparedServers.openConnection(SERVERS.getPostgresUrl()))) {
+            postgres.execute("CREATE DATABASE defined");
+            sonmar.execute("""
+                    CREATE SCHEMA desk; SET LOCAL search_path = desk; SET LOCAL TimeZone = 'America/New_York';
+                    CREATE TABLE tickets (id int PRIMARY KEY, owner text, opened timestamptz DEFAULT '2024-01-01 00:00', due timestamp, urgent boolean);
+                    ALTER TABLE tickets ALTER due SET DEFAULT now() AT TIME ZONE 'utc', ALTER urgent SET DEFAULT true AND false;
+                    CREATE TABLE teams (id int, name text); INSERT INTO teams VALUES (3, 'analyst');
+                    INSERT INTO tickets (id, owner, opened) VALUES (1, 'analyst', NULL), (2, NULL, NULL), (3, NULL, NULL), (4, NULL, '2023-01-01 00:00');
+                    CREATE VIEW by_key AS SELECT id, owner FROM "sonmar"."desk"."tickets" GROUP BY id ORDER BY id;
+                    CREATE VIEW described AS SELECT relname FROM pg_class WHERE oid = 'teams'::regclass;
+                    ALTER TABLE tickets ENABLE ROW LEVEL SECURITY; GRANT USAGE ON SCHEMA desk TO analyst; GRANT SELECT ON tickets, teams TO analyst;
+                    CREATE POLICY own ON tickets USING (desk.tickets.owner = current_user OR opened = '2023-01-01 00:00');
+                    CREATE POLICY team ON tickets USING (tickets.id IN (SELECT id FROM teams WHERE name = current_user));
+                    ALTER TABLE tickets RENAME owner TO author; ALTER TABLE tickets ADD owner text; UPDATE tickets SET owner = 'analyst' WHERE id = 2;
+                    ALTER TABLE teams RENAME id TO ticket; ALTER TABLE teams RENAME TO groups""");
+            try {
+                runProgram(
+                        OutsidePrograms.findOnPath("pg_dump").getPath(),
+                        "--exclude-schema=public",
+                        "--format=custom",
+                        "--quote-all-identifiers",
+                        "--file=dump",
+                        SERVERS.getSonmarUrl());
+                runProgram(
+                        OutsidePrograms.findOnPath("pg_restore").getPath(),
+                        "--exit-on-error",
+                        "--dbname=" + restoredUrl,
+                        "dump");
+                try (SqlClient restored = new SqlClient(ComparedServers.openConnection(restoredUrl))) {
+                    for (String query : queries) {
+                        assertThat(restored.queryRows(query))
+                                .as(query)
+                                .isNotEmpty()
+                                .isEqualTo(sonmar.queryRows(query));
+                    }
+                    for (SqlClient client : List.of(sonmar, restored)) {
+                        client.execute("SET ROLE analyst");
+                        assertThat(client.queryValue("SELECT array_agg(id ORDER BY id) FROM desk.tickets"))
+                                .isEqualTo("{1,3,4}");
+                    }
+                }
+            } finally {
+                sonmar.execute("RESET ROLE; DROP SCHEMA desk CASCADE");
+            }
+        }
+    }
+
+    @Test
     void servesPostgresFdw() throws Exception {
         String query =
                 "SELECT channel, sum(amount), count(*) FROM %s.events WHERE event_time > '2024-03-05' GROUP BY 1 ORDER BY 1";

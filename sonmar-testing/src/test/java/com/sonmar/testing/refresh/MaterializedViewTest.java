@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A materialized view is answered from its summary, and equals a scan at the same cut. Queries demand no summary here. */
 class MaterializedViewTest {
@@ -82,6 +84,29 @@ class MaterializedViewTest {
         await().atMost(TIMEOUT)
                 .pollInSameThread()
                 .until(() -> client.queryRows("TABLE sonmar.summaries").isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"America/New_York", "CET", "-3.5"})
+    void viewHasTheRowsOfItsCreatorsTimeZone(String timeZone) throws SQLException {
+        String query = """
+                SELECT t::date AS day, extract(hour FROM t) AS hour, date_part('dow', t), to_char(t, 'DD HH24'), count(*),
+                  extract(epoch FROM date_trunc('day', t)) AS start, date_trunc('day', t)::text AS label,
+                  concat(date_trunc('day', t) + interval '1 day', NULL), to_char(date_trunc('day', t), 'OF') AS zone,
+                  to_json(t::date::timestamptz)::text, age(date_trunc('day', t)), current_date, localtimestamp::text AS clock, 'today'::date AS today
+                FROM events WHERE t >= date '2024-03-10' GROUP BY 1, 2, 3, 4, date_trunc('day', t) ORDER BY 1, 2""";
+        cluster.execute(writeInsert(0, 20_000), "CALL sonmar.tier('events')");
+        client.execute("SET TimeZone = '" + timeZone + "'");
+        client.execute("CREATE MATERIALIZED VIEW daily AS " + query);
+        client.assertFails("0A000", "CREATE MATERIALIZED VIEW own AS SELECT current_user, count(*) FROM events");
+        waitForBackfill();
+        List<List<String>> expectedRows = client.queryRows(query);
+
+        client.execute(
+                "SET sonmar.cut = '" + client.queryValue("SHOW sonmar.last_cut") + "'; SET TimeZone = 'Asia/Tokyo'");
+
+        assertThat(client.queryRows("TABLE daily")).isEqualTo(expectedRows);
+        assertThat(client.queryRows("EXPLAIN TABLE daily").toString()).contains("Summaries: ");
     }
 
     @Test

@@ -1,0 +1,9 @@
+# A client could choose the now() by which a view hides rows
+
+- **Found by:** it was a documented exposure.
+- **How it showed:** With a grant on only a view of `publish_at <= now()` or `valid_until > now()`, a token with another timestamp, a cut by time or a saved cut showed hidden rows.
+- **Cause:** A view's `now()` was always the timestamp of the cut.
+- **Fix:** If the client has chosen the cut, and the view reads a table that the user cannot read whole, `ViewTimeRewriter` gives it the current time, as a [policy](policy-uses-time-of-old-cut.md) has. Other readers, and all fresh cuts, keep their plans.
+  Signed tokens were rejected, since a genuine old token or saved cut shows expired rows as well. Doing this only with `security_barrier` was rejected, since the default would stay unsafe.
+- **Cost:** For such a user, a rerun of a view with `now()` can return other rows, and runs one more constant query. A stored text value such as `'today'` that the view converts to a time still has the cut's timestamp.
+- **Test:** `AccessControlTest.hidesTheRowsOfAViewByTheCurrentTime`.
