@@ -6,6 +6,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.memory.SpillableBytes;
+import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.DataEntry;
@@ -58,7 +59,7 @@ final class ChangeBlockWriter {
             blockStarts[block + 1] = blockStarts[block] + payloads.get(block).length + parts.getLast().length;
         }
         byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
-        SpillableBytes buffer = memory.allocateImmutable(bytes, bytes.length);
+        SpillableBytes buffer = memory.copyBytes(bytes, bytes.length, Placement.EVICTABLE);
         return IntStream.range(0, rowCounts.length)
                 .filter(block -> rowCounts[block] > 0)
                 .mapToObj(

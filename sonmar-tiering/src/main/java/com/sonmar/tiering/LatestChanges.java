@@ -95,6 +95,7 @@ final class LatestChanges {
         int firstRow = 0;
         for (ChangeBlock block : blocks) {
             ChangeBlock.Changes changes = block.openChanges(table);
+            boolean isSpilled = block.bytes().findResidentBytes() == null;
             boolean[] deletes = changes.deletes();
             int[] liveRows = new int[block.rowCount()];
             int liveCount = 0;
@@ -106,7 +107,7 @@ final class LatestChanges {
             if (liveCount > 0) {
                 EncodedBatch rows = changes.rows().selectRows(liveRows, liveCount);
                 // A spilled block has been copied to the heap, where a few buffered rows must not keep all of it.
-                boolean isCompacted = block.bytes().findResidentBytes() == null && liveCount < liveRows.length / 2;
+                boolean isCompacted = isSpilled && liveCount < liveRows.length / 2;
                 consumer.accept(isCompacted ? EncodedBatch.of(rows.decodeRows()) : rows);
             }
             firstRow += liveRows.length;

@@ -17,6 +17,11 @@ public interface RowRun {
     /** Estimates the decoded size of {@code columns}, without fetching them. */
     long estimateSizeInBytes(List<Integer> columns);
 
+    /** Returns whether {@link #fetchRows} may wait for another node, and holds its result on the heap. */
+    default boolean isRemote() {
+        return true;
+    }
+
     /** Waits until the heap has room for the result of {@link #fetchRows}. The calling thread holds no other reservation. */
     default MemoryReservation reserveMemory(List<Integer> columns) {
         return MemoryReservation.NONE;

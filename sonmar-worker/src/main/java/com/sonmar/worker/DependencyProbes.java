@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.dispatch.ServingGroup;
 import com.sonmar.dispatch.WorkerAssignment;
 import com.sonmar.dispatch.WorkerProtocol;
@@ -24,7 +25,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Probes the log and the endpoints of the object store, from this node and from the workers. Thread-safe. */
+/** Probes the log, the endpoints of the object store and a disk that has failed, from this node and from the workers. Thread-safe. */
 final class DependencyProbes implements IsolationMonitor.Probes {
     /** Isolation takes two probes, which must end before a request to the log or the store times out. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -32,10 +33,18 @@ final class DependencyProbes implements IsolationMonitor.Probes {
     private final NodeContext context;
     private final LogClient log;
     private final ObjectStore store;
+    private final SpillableMemory memory;
     private final Supplier<WorkerAssignment> assignment;
+    private CompletableFuture<Boolean> diskProbe = CompletableFuture.completedFuture(true);
     private CompletableFuture<String[]> peerReply = CompletableFuture.completedFuture(new String[0]);
 
-    DependencyProbes(NodeContext context, LogClient log, ObjectStore store, Supplier<WorkerAssignment> assignment) {
+    DependencyProbes(
+            NodeContext context,
+            LogClient log,
+            ObjectStore store,
+            SpillableMemory memory,
+            Supplier<WorkerAssignment> assignment) {
+        this.memory = memory;
         this.assignment = assignment;
         this.context = context;
         this.log = log;
@@ -103,6 +112,15 @@ final class DependencyProbes implements IsolationMonitor.Probes {
         return peerReply.copy();
     }
 
+    /** A disk that does not respond holds only one thread. */
+    private synchronized CompletableFuture<Boolean> probeDisk() {
+        if (diskProbe.isDone()) {
+            diskProbe = CompletableFuture.supplyAsync(
+                    memory::probeDisk, Thread.ofPlatform().daemon()::start);
+        }
+        return diskProbe.copy().completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     private Set<String> findUnreachable(IntPredicate isEndpointProbed) {
         Map<String, CompletableFuture<Boolean>> resultsByName = new HashMap<>();
         if (context.self().role() == Role.WORKER) {
@@ -111,6 +129,9 @@ final class DependencyProbes implements IsolationMonitor.Probes {
                     log.runCutRound()
                             .handle((_, failure) -> failure == null)
                             .completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        }
+        if (memory.isDiskSuspect()) {
+            resultsByName.put("a working disk", probeDisk());
         }
         for (int index = 0; index < store.getEndpointCount(); index++) {
             if (isEndpointProbed.test(index)) {

@@ -1,6 +1,5 @@
 package com.sonmar.worker;
 
-import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.common.batch.EncodedBatch;
@@ -148,7 +147,7 @@ final class FragmentScan {
                 .collect(Collectors.groupingBy(
                         SplitRun::split, LinkedHashMap::new, Collectors.mapping(SplitRun::run, Collectors.toList())))
                 .forEach((split, splitRuns) ->
-                        groupRuns(split, splitRuns).forEach(group -> tasks.submit(() -> scanRuns(split, group))));
+                        groupRuns(splitRuns).forEach(group -> tasks.submit(() -> scanRuns(split, group))));
     }
 
     /** Records the split's receipt, and returns its runs. */
@@ -170,7 +169,7 @@ final class FragmentScan {
             scanRuns(split, allRuns.stream().skip(allRuns.size() / 2).limit(1).toList());
             return;
         }
-        List<? extends List<? extends RowRun>> groups = groupRuns(split, allRuns);
+        List<? extends List<? extends RowRun>> groups = groupRuns(allRuns);
         for (int index = 0; index < groups.size(); index++) {
             List<? extends RowRun> runs = groups.get(index);
             if (index < groups.size() - 1) {
@@ -181,19 +180,16 @@ final class FragmentScan {
         }
     }
 
-    private static List<? extends List<? extends RowRun>> groupRuns(Split split, List<? extends RowRun> runs) {
-        if (split instanceof Split.File) {
-            return Lists.partition(runs, 1);
-        }
+    private static List<? extends List<? extends RowRun>> groupRuns(List<? extends RowRun> runs) {
         List<List<RowRun>> groups = new ArrayList<>();
         int rowCount = TAIL_ROWS_PER_STEP;
         for (RowRun run : runs) {
-            if (rowCount >= TAIL_ROWS_PER_STEP) {
+            if (rowCount >= TAIL_ROWS_PER_STEP || run.isRemote()) {
                 groups.add(new ArrayList<>());
                 rowCount = 0;
             }
             groups.getLast().add(run);
-            rowCount += Math.max(MIN_ROWS_PER_RUN, run.estimateRowCount());
+            rowCount += run.isRemote() ? TAIL_ROWS_PER_STEP : Math.max(MIN_ROWS_PER_RUN, run.estimateRowCount());
         }
         return groups;
     }
@@ -205,7 +201,7 @@ final class FragmentScan {
         if (requiredRuns.isEmpty()) {
             return;
         }
-        // A step has either one row group, or tail chunks, which are decoded one at a time.
+        // A step has either one remote run, or tail chunks, which are decoded one at a time.
         try (MemoryReservation _ =
                 requiredRuns.getFirst().reserveMemory(request.fragment().columns())) {
             List<RowRun.FetchedRows> fetched = requiredRuns.stream()

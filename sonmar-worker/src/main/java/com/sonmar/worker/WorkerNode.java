@@ -151,7 +151,7 @@ public final class WorkerNode implements RoleService {
                 false);
 
         workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
-        probes = new DependencyProbes(context, log, store, workers::getAssignment);
+        probes = new DependencyProbes(context, log, store, memory, workers::getAssignment);
         isolation = new IsolationMonitor(probes, System::nanoTime);
         ChangeReader changes = new ChangeReader(archive, tails, archiveReader, columnCache, locator);
         cache = new FragmentCache(

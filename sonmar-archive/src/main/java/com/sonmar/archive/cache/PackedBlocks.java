@@ -10,6 +10,7 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.memory.SpillableBytes;
+import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.memory.SpillableMemory;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ public record PackedBlocks(SpillableBytes bytes) implements ColumnBlocks {
     /** Copies blocks that are on the heap. */
     public PackedBlocks copyOffHeap(SpillableMemory memory) {
         return new PackedBlocks(
-                memory.allocateImmutable(bytes.readRange(0, bytes.getSize()).array(), bytes.getSize()));
+                memory.copyBytes(bytes.readRange(0, bytes.getSize()).array(), bytes.getSize(), Placement.MEMORY));
     }
 
     /** Returns null as soon as the blocks so far predict more than {@code maxBytes}. */

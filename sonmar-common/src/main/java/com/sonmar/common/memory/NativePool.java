@@ -36,15 +36,18 @@ final class NativePool {
         }
     }
 
-    /** Returns an uninitialized segment, or null if no free range fits or the used bytes would exceed {@code limitBytes}. */
-    synchronized @Nullable MemorySegment tryAllocate(long byteCount, long limitBytes) {
+    /** Returns an uninitialized segment, or null if no free range fits or the used bytes would exceed {@code limitBytes}. {@code releaseListener} runs once it is freed. */
+    synchronized @Nullable MemorySegment tryAllocate(long byteCount, long limitBytes, Runnable releaseListener) {
         Range<Long> range = usedBytes + byteCount <= limitBytes ? freeRanges.takeBestFit(byteCount) : null;
         if (range == null) {
             return null;
         }
         usedBytes += FreeRanges.getSize(range);
         setOverlappingPages(residentPages, range);
-        return FreeRanges.createSegment(range, byteCount, this::releaseRange);
+        return FreeRanges.createSegment(range, byteCount, freed -> {
+            releaseRange(freed);
+            releaseListener.run();
+        });
     }
 
     /** Includes unreachable segments that await collection. */

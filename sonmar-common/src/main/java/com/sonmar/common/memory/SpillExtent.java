@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A range of a spill file, which is freed once this object is unreachable. The checksum of each page stays in memory, so a read also
+ * A range of a spill file, which is freed at the latest once this object is unreachable. The checksum of each page stays in memory, so a read also
  * detects a lost write, after which the file has the range's earlier content. Callers order the accesses to each page.
  */
 final class SpillExtent {
@@ -25,23 +27,55 @@ final class SpillExtent {
     private final long fileOffset;
     private final long byteCount;
     private final int[] checksums;
-    private final Runnable lossListener;
+    private final SpillFiles files;
+    private final Cleaner.Cleanable release;
 
-    SpillExtent(RandomAccessFile file, long fileOffset, long byteCount, Runnable lossListener, Runnable release) {
+    /** Null if the extent is droppable. */
+    private final @Nullable SpillOwner owner;
+
+    private volatile boolean isReleased;
+
+    SpillExtent(
+            RandomAccessFile file,
+            long fileOffset,
+            long byteCount,
+            SpillFiles files,
+            @Nullable SpillOwner owner,
+            Runnable release) {
         this.file = file;
         this.fileOffset = fileOffset;
         this.byteCount = byteCount;
-        this.lossListener = lossListener;
+        this.files = files;
+        this.owner = owner;
         checksums = new int[Math.toIntExact(Math.ceilDiv(byteCount, PAGE_BYTES))];
-        CLEANER.register(this, release);
+        this.release = CLEANER.register(this, release);
     }
 
     static long roundUpToPages(long byteCount) {
         return Math.ceilDiv(byteCount, PAGE_BYTES) * PAGE_BYTES;
     }
 
+    /** Returns a verified copy of the bytes from {@code start} to {@code end} of an extent that was written as a whole. */
+    ByteBuffer readRange(int start, int end) {
+        int firstPage = start / PAGE_BYTES;
+        int endPage = Math.ceilDiv(end, PAGE_BYTES);
+        byte[] pages = new byte[countBytes(firstPage, endPage)];
+        readPages(firstPage, endPage, pages);
+        return ByteBuffer.wrap(pages).slice(start % PAGE_BYTES, end - start);
+    }
+
+    /** Frees the range now. No write is running, and later reads fail. */
+    void releaseRange() {
+        isReleased = true;
+        release.clean();
+    }
+
+    boolean isReleased() {
+        return isReleased;
+    }
+
     /** Returns the size of the pages from {@code firstPage} to {@code endPage}. The extent's last page may be partial. */
-    int countBytes(int firstPage, int endPage) {
+    private int countBytes(int firstPage, int endPage) {
         return Math.toIntExact(Math.min(byteCount, (long) endPage * PAGE_BYTES) - (long) firstPage * PAGE_BYTES);
     }
 
@@ -56,6 +90,7 @@ final class SpillExtent {
                 file.write(bytes, 0, countBytes(firstPage, endPage));
             }
         } catch (IOException e) {
+            files.recordFailure(e);
             throw new LocalDiskException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "cannot spill " + countBytes(firstPage, endPage) + " bytes: " + e,
@@ -73,6 +108,9 @@ final class SpillExtent {
         }
         try {
             synchronized (file) {
+                if (isReleased) {
+                    throw toReadFailure(new IOException("the range was dropped"));
+                }
                 file.seek(fileOffset + (long) firstPage * PAGE_BYTES);
                 file.readFully(bytes, 0, countBytes(firstPage, endPage));
             }
@@ -83,8 +121,9 @@ final class SpillExtent {
                 }
             }
         } catch (IOException e) {
+            files.recordFailure(e);
             reportLoss();
-            throw new LocalDiskException(SqlState.IO_ERROR, "cannot read a spill file: " + e, e);
+            throw toReadFailure(e);
         } finally {
             Reference.reachabilityFence(this);
         }
@@ -92,7 +131,15 @@ final class SpillExtent {
 
     /** Tells the owner that the extent no longer has its content. */
     void reportLoss() {
-        lossListener.run();
+        if (owner == null) {
+            releaseRange();
+        } else {
+            owner.reportLoss();
+        }
+    }
+
+    private static LocalDiskException toReadFailure(IOException cause) {
+        return new LocalDiskException(SqlState.IO_ERROR, "cannot read a spill file: " + cause, cause);
     }
 
     private int computeChecksum(byte[] bytes, int firstPage, int page) {

@@ -2,52 +2,49 @@ package com.sonmar.common.memory;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
+import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.settings.Settings;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates off-heap arrays: native memory up to a budget, and temporary files beyond it, whose content is verified at each read. An array
- * is freed by the garbage collector, so a reader can never see it disappear. See journal/spill-files.md. Thread-safe.
+ * Allocates off-heap arrays: native memory up to a budget, and temporary files up to a limit, whose content is verified at each read. An
+ * array is freed by the garbage collector, so a reader can never see it disappear. See journal/spill-files.md. Thread-safe.
  */
 public final class SpillableMemory {
-    private static final long MIN_COLLECTION_BYTES = 128 << 20;
-
-    /** The rest is for {@link SpillableLongs}, whose scattered accesses are the slowest in a file. */
-    private static final double MAX_IMMUTABLE_FRACTION = 0.85;
-
-    private final long budgetBytes;
-    private final NativePool pool;
-    private final AtomicLong bytesSinceCollection;
+    private final NativeMemory nativeMemory;
     private final SpillFiles files;
     private final Supplier<SpillPageCache> pageCache;
-    private final Runnable lossListener;
+    private final Quota quota;
+    private final SpillOwner owner;
+
+    /** Limits the native memory of the arrays that cannot be evicted. */
+    private record Quota(long limitBytes, AtomicLong usedBytes) {}
 
     public SpillableMemory(long budgetBytes, Path spillDirectory) {
         this(budgetBytes, spillDirectory, Long.MAX_VALUE);
     }
 
     public SpillableMemory(long budgetBytes, Path spillDirectory, long spillLimitBytes) {
-        this.budgetBytes = budgetBytes;
-        pool = new NativePool(budgetBytes);
-        bytesSinceCollection = new AtomicLong();
-        files = new SpillFiles(spillDirectory, spillLimitBytes);
+        nativeMemory = new NativeMemory(budgetBytes);
+        files = new SpillFiles(spillDirectory, spillLimitBytes, nativeMemory::requestCollection);
         pageCache = Suppliers.memoize(SpillPageCache::new);
-        lossListener = () -> {};
+        quota = new Quota(budgetBytes, new AtomicLong());
+        owner = new SpillOwner(() -> {});
     }
 
-    private SpillableMemory(SpillableMemory shared, Runnable lossListener) {
-        budgetBytes = shared.budgetBytes;
-        pool = shared.pool;
-        bytesSinceCollection = shared.bytesSinceCollection;
+    private SpillableMemory(SpillableMemory shared, Quota quota, SpillOwner owner) {
+        nativeMemory = shared.nativeMemory;
         files = shared.files;
         pageCache = shared.pageCache;
-        this.lossListener = lossListener;
+        this.quota = quota;
+        this.owner = owner;
     }
 
     /** {@code dataDirectory} exists. */
@@ -66,49 +63,75 @@ public final class SpillableMemory {
     }
 
     /**
-     * Returns an allocator with the same memory and files. If one of its arrays has lost its content, {@code listener} runs, and
-     * the owner computes its state again. It may run on any thread and repeatedly, and must not block.
+     * Returns an allocator for a new owner, with the same memory and files. If one of its arrays that is not droppable has lost its
+     * content, {@code listener} runs, and the owner computes its state again. It may run on any thread and repeatedly, and must not block.
      */
     public SpillableMemory withLossListener(Runnable listener) {
-        return new SpillableMemory(this, listener);
+        return new SpillableMemory(this, quota, new SpillOwner(listener));
+    }
+
+    /** Returns an allocator whose arrays that cannot be evicted take at most {@code fraction} of the budget, and files beyond it. */
+    public SpillableMemory withQuota(double fraction) {
+        return new SpillableMemory(this, new Quota((long) (fraction * getBudgetBytes()), new AtomicLong()), owner);
     }
 
     public long getBudgetBytes() {
-        return budgetBytes;
+        return nativeMemory.getBudgetBytes();
     }
 
-    /** Returns an array of zeros. */
+    /** Returns an array of zeros, which is never evicted. */
     public SpillableLongs allocateLongs(long length) {
         long byteCount = length * Long.BYTES;
-        MemorySegment segment = tryAllocateNative(byteCount, budgetBytes);
-        return segment != null
-                ? new SpillableLongs(segment.fill((byte) 0))
-                : new SpillableLongs(files.allocateExtent(byteCount, lossListener), pageCache.get(), length);
+        MemorySegment segment = tryAllocateSegment(byteCount);
+        if (segment != null) {
+            return new SpillableLongs(segment.fill((byte) 0));
+        }
+        nativeMemory.requestCollectionIfDue(byteCount);
+        return new SpillableLongs(files.allocateExtent(byteCount, owner), pageCache.get(), length);
     }
 
     /** Returns a copy of the first {@code byteCount} of {@code bytes}. */
-    public SpillableBytes allocateImmutable(byte[] bytes, int byteCount) {
-        MemorySegment segment = tryAllocateNative(byteCount, (long) (MAX_IMMUTABLE_FRACTION * budgetBytes));
-        return segment != null
-                ? new SpillableBytes(
-                        segment.copyFrom(MemorySegment.ofArray(bytes).asSlice(0, byteCount))
-                                .asByteBuffer())
-                : writeToFile(bytes, byteCount);
+    public SpillableBytes copyBytes(byte[] bytes, int byteCount, Placement placement) {
+        SpillableBytes resident = switch (placement) {
+            case MEMORY ->
+                tryAllocateBuffer(byteCount) instanceof ByteBuffer buffer
+                        ? new SpillableBytes(buffer.put(0, bytes, 0, byteCount), placement, this)
+                        : null;
+            case EVICTABLE, DROPPABLE ->
+                nativeMemory.tryAllocateEvictable(
+                        byteCount, buffer -> new SpillableBytes(buffer.put(0, bytes, 0, byteCount), placement, this));
+            case FILE -> null;
+        };
+        return resident != null
+                ? resident
+                : new SpillableBytes(writeToFile(bytes, byteCount, placement), byteCount, placement, this);
     }
 
-    /** Like {@link #allocateImmutable}, but always in a file. */
-    public SpillableBytes allocateInFile(byte[] bytes, int byteCount) {
-        requestCollectionIfDue(byteCount);
-        return writeToFile(bytes, byteCount);
+    /**
+     * Throws {@link com.sonmar.common.error.LocalDiskException} if this owner has taken its share of the files. One that checks before it
+     * grows stays intact, and leaves room for smaller ones.
+     */
+    public void checkSpillShare() {
+        files.checkShare(owner);
+    }
+
+    /** Returns false if a read or write of a spill file has failed, and the disk fails a test now too. It may block. */
+    public boolean probeDisk() {
+        return files.probeDisk();
+    }
+
+    /** Returns whether a read or write of a spill file has failed since the last successful {@link #probeDisk}. */
+    public boolean isDiskSuspect() {
+        return files.isDiskSuspect();
     }
 
     public long getNativeBytes() {
-        return pool.getUsedBytes();
+        return nativeMemory.getPool().getUsedBytes();
     }
 
     /** Returns {@link #getNativeBytes} with the free space that is still resident. */
     public long getResidentBytes() {
-        return pool.getResidentBytes();
+        return nativeMemory.getPool().getResidentBytes();
     }
 
     /** Returns the disk space of the spill files. */
@@ -116,22 +139,35 @@ public final class SpillableMemory {
         return files.getFileBytes();
     }
 
-    private SpillableBytes writeToFile(byte[] bytes, int byteCount) {
-        SpillExtent extent = files.allocateExtent(byteCount, lossListener);
-        extent.writePages(0, Math.ceilDiv(byteCount, SpillExtent.PAGE_BYTES), bytes);
-        return new SpillableBytes(extent, byteCount);
+    /** Returns null only for droppable bytes, instead of failing. */
+    @Nullable
+    SpillExtent writeToFile(byte[] bytes, int byteCount, Placement placement) {
+        nativeMemory.requestCollectionIfDue(byteCount);
+        return placement == Placement.DROPPABLE
+                ? files.tryWriteDroppable(bytes, byteCount)
+                : files.writeExtent(bytes, byteCount, owner);
     }
 
-    private @Nullable MemorySegment tryAllocateNative(long byteCount, long limitBytes) {
-        requestCollectionIfDue(byteCount);
-        return byteCount == 0 ? MemorySegment.NULL : pool.tryAllocate(byteCount, limitBytes);
+    void reportLoss() {
+        owner.reportLoss();
     }
 
-    /** Segments die in the old generation without filling it, so only an explicit (concurrent) collection frees them. */
-    private void requestCollectionIfDue(long byteCount) {
-        long threshold = Math.max(budgetBytes / 8, MIN_COLLECTION_BYTES);
-        if (bytesSinceCollection.addAndGet(byteCount) > threshold && bytesSinceCollection.getAndSet(0) > threshold) {
-            Thread.ofPlatform().daemon().name("off-heap-collection").start(System::gc);
+    @Nullable
+    ByteBuffer tryAllocateBuffer(int byteCount) {
+        return tryAllocateSegment(byteCount) instanceof MemorySegment segment ? segment.asByteBuffer() : null;
+    }
+
+    private @Nullable MemorySegment tryAllocateSegment(long byteCount) {
+        if (byteCount == 0) {
+            return MemorySegment.NULL;
         }
+        AtomicLong usedBytes = quota.usedBytes;
+        MemorySegment segment = usedBytes.addAndGet(byteCount) <= quota.limitBytes
+                ? nativeMemory.tryAllocate(byteCount, () -> usedBytes.addAndGet(-byteCount))
+                : null;
+        if (segment == null) {
+            usedBytes.addAndGet(-byteCount);
+        }
+        return segment;
     }
 }

@@ -22,9 +22,9 @@ class NativePoolTest {
     void refusesAnAllocationBeyondItsCapacityOrTheLimit() {
         MemorySegment first = allocateSegment(200 * MIB);
 
-        assertThat(pool.tryAllocate(57 * MIB, Long.MAX_VALUE)).isNull();
-        assertThat(pool.tryAllocate(56 * MIB, 255 * MIB)).isNull();
-        assertThat(pool.tryAllocate(56 * MIB, 256 * MIB)).isNotNull();
+        assertThat(pool.tryAllocate(57 * MIB, Long.MAX_VALUE, () -> {})).isNull();
+        assertThat(pool.tryAllocate(56 * MIB, 255 * MIB, () -> {})).isNull();
+        assertThat(pool.tryAllocate(56 * MIB, 256 * MIB, () -> {})).isNotNull();
         Reference.reachabilityFence(first);
     }
 
@@ -67,7 +67,7 @@ class NativePoolTest {
     }
 
     private MemorySegment allocateSegment(long byteCount) {
-        return requireNonNull(pool.tryAllocate(byteCount, Long.MAX_VALUE));
+        return requireNonNull(pool.tryAllocate(byteCount, Long.MAX_VALUE, () -> {}));
     }
 
     private void waitUntilUsedBytes(long expectedBytes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.LocalDiskException;
+import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.testsupport.SpillFileFaults;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -32,22 +33,47 @@ class SpillableMemoryTest {
     private Path directory;
 
     @Test
-    void immutableBytesSpillBeforeMutableArrays() {
-        SpillableMemory memory = new SpillableMemory(100_000, directory);
+    void unreadBytesMakeRoomForNewOnes() {
+        SpillableMemory memory = new SpillableMemory(1_000_000, directory);
         byte[] bytes = createRandomBytes(15_000);
-        List<SpillableBytes> copies = Stream.generate(() -> memory.allocateImmutable(bytes, 10_001))
-                .limit(20)
-                .toList();
-        long spilledBytes = memory.getSpilledBytes();
+        List<SpillableBytes> copies = new ArrayList<>();
+        for (int index = 0; index < 79; index++) {
+            copies.add(memory.copyBytes(bytes, 10_001, Placement.EVICTABLE));
+        }
+        assertThat(memory.getSpilledBytes()).isZero();
 
-        SpillableLongs mutable = memory.allocateLongs(2000);
+        for (int index = 0; index < 10; index++) {
+            copies.add(memory.copyBytes(bytes, 10_001, Placement.MEMORY));
+            assertThat(copies.getLast().findResidentBytes()).isNotNull();
+            assertThat(copies.get(3).findResidentBytes())
+                    .as("bytes that are read")
+                    .isNotNull();
+        }
 
-        assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledBytes);
-        assertThat(LongStream.range(0, 2000).map(mutable::getLong)).containsOnly(0L);
+        assertThat(copies.getFirst().findResidentBytes()).isNull();
+        assertThat(copies.get(78).findResidentBytes()).isNotNull();
         assertThat(copies).allSatisfy(copy -> {
             int start = random.nextInt(10_001);
             assertThat(copy.readRange(start, 10_001)).isEqualTo(ByteBuffer.wrap(bytes, start, 10_001 - start));
         });
+    }
+
+    @Test
+    void spilledBytesReturnToMemoryThatHasBecomeFree() {
+        SpillableMemory memory = new SpillableMemory(1_000_000, directory).withQuota(0.1);
+        byte[] bytes = createRandomBytes(60_000);
+        List<SpillableBytes> copies = new ArrayList<>();
+        copies.add(memory.copyBytes(bytes, bytes.length, Placement.MEMORY));
+        copies.add(memory.copyBytes(bytes, bytes.length, Placement.MEMORY));
+        assertThat(copies.getLast().findResidentBytes()).isNull();
+
+        copies.removeFirst();
+        for (int step = 0; step < 500 && copies.getLast().findResidentBytes() == null; step++) {
+            ManagementFactory.getMemoryMXBean().gc();
+            assertThat(copies.getLast().readRange(1, 9)).isEqualTo(ByteBuffer.wrap(bytes, 1, 8));
+        }
+
+        assertThat(copies.getLast().findResidentBytes()).isEqualTo(ByteBuffer.wrap(bytes));
     }
 
     @Test
@@ -70,8 +96,8 @@ class SpillableMemoryTest {
         SpillableMemory memory = new SpillableMemory(0, directory);
         AtomicInteger bytesLossCount = new AtomicInteger();
         AtomicInteger longsLossCount = new AtomicInteger();
-        SpillableBytes bytes =
-                memory.withLossListener(bytesLossCount::incrementAndGet).allocateImmutable(createRandomBytes(99), 99);
+        SpillableBytes bytes = memory.withLossListener(bytesLossCount::incrementAndGet)
+                .copyBytes(createRandomBytes(99), 99, Placement.EVICTABLE);
         SpillableLongs longs =
                 memory.withLossListener(longsLossCount::incrementAndGet).allocateLongs(UNCACHED_LENGTH);
         longs.setLong(0, 1);
@@ -90,7 +116,8 @@ class SpillableMemoryTest {
         int limitBytes = 1 << 20;
         SpillableMemory memory = new SpillableMemory(0, directory, limitBytes);
         byte[] bytes = createRandomBytes(SpillExtent.PAGE_BYTES);
-        List<SpillableBytes> copies = Stream.generate(() -> memory.allocateImmutable(bytes, bytes.length))
+        SpillableBytes droppable = memory.copyBytes(bytes, bytes.length, Placement.DROPPABLE);
+        List<SpillableBytes> copies = Stream.generate(() -> memory.copyBytes(bytes, bytes.length, Placement.EVICTABLE))
                 .limit(limitBytes / bytes.length)
                 .toList();
 
@@ -98,6 +125,7 @@ class SpillableMemoryTest {
                 .isInstanceOf(LocalDiskException.class)
                 .hasMessageContaining("memory.spill-limit");
         assertThat(memory.getSpilledBytes()).isEqualTo(limitBytes);
+        assertThat(droppable.isDropped()).isTrue();
         assertThat(copies).allMatch(copy -> copy.readRange(0, bytes.length).equals(ByteBuffer.wrap(bytes)));
     }
 
@@ -109,11 +137,11 @@ class SpillableMemoryTest {
         long allocatedBytes = 0;
         for (int step = 0; step < 500 && memory.getSpilledBytes() >= allocatedBytes / 5; step++) {
             for (int index = 0; index < 10; index++) {
-                allocatedBytes += memory.allocateImmutable(bytes, random.nextInt(1, bytes.length))
+                allocatedBytes += memory.copyBytes(bytes, random.nextInt(1, bytes.length), Placement.EVICTABLE)
                         .getSize();
             }
             assertThat(memory.allocateLongs(1).getLong(0)).isZero();
-            retained.add(memory.allocateImmutable(new byte[] {-1}, 1));
+            retained.add(memory.copyBytes(new byte[] {-1}, 1, Placement.EVICTABLE));
             ManagementFactory.getMemoryMXBean().gc();
         }
 
@@ -127,7 +155,7 @@ class SpillableMemoryTest {
         Thread.currentThread().interrupt();
 
         ByteBuffer copy = new SpillableMemory(0, directory)
-                .allocateImmutable(bytes, bytes.length)
+                .copyBytes(bytes, bytes.length, Placement.EVICTABLE)
                 .readRange(0, bytes.length);
 
         assertThat(Thread.interrupted()).isTrue();

@@ -11,6 +11,7 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableBytes;
+import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
@@ -161,10 +162,10 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     /** Returns a {@link Segment#data} with the first {@code byteCount} of {@code bytes}. */
     SpillableBytes storeBytes(byte[] bytes, int byteCount) {
         if (medium == Medium.DISK && byteCount >= MIN_FILE_BYTES) {
-            return memory.allocateInFile(bytes, byteCount);
+            return memory.copyBytes(bytes, byteCount, Placement.FILE);
         }
         return byteCount < MIN_OFF_HEAP_BYTES
                 ? new SpillableBytes(ByteBuffer.wrap(Arrays.copyOf(bytes, byteCount)))
-                : memory.allocateImmutable(bytes, byteCount);
+                : memory.copyBytes(bytes, byteCount, Placement.MEMORY);
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
@@ -8,19 +9,26 @@ import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import com.sonmar.testsupport.SpillFileFaults;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** F4: a disk that loses the writes of spill files changes no answer, and nothing in the archive. */
+/** F4: a disk that fails or loses the writes of spill files changes no answer, and nothing in the archive. */
 @EnabledOnOs(OS.LINUX)
 class SpillFaultTest {
     /** The index of this many random keys exceeds the cache of spilled pages. */
     private static final int KEY_COUNT = 400_000;
 
+    private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(2);
     private static final String TOTALS = "SELECT count(*), sum(balance) FROM accounts";
 
     @Test
@@ -55,6 +63,38 @@ class SpillFaultTest {
                 client.execute("CALL sonmar.tier('accounts')");
             }
             assertThat(client.queryRows(TOTALS)).isEqualTo(computeTotals(97));
+        }
+    }
+
+    @Test
+    void workerWithoutADiskHandsOverItsWorkUntilItHasOne() throws Exception {
+        try (TestCluster cluster = PromiseClusters.startCluster(options ->
+                        options.setNodeCount(Role.WORKER, 2).putSetting("memory.off-heap-fraction", "0.0001"));
+                SqlClient client = PromiseClusters.connect(cluster, 0)) {
+            NodeStatus worker = cluster.getProcesses().getNode("worker-1");
+            // No file can be created below a regular file.
+            Path obstacle = Files.createFile(worker.dataDirectory().resolve("spill"));
+            client.execute("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint)");
+            client.execute("INSERT INTO accounts SELECT n, 1 FROM generate_series(1, " + KEY_COUNT + ") AS n");
+
+            assertThat(client.queryRows(TOTALS)).isEqualTo(computeTotals(100));
+            await().atMost(HEALTH_TIMEOUT).until(() -> !isHealthy(worker));
+            for (int refresh = 0; refresh < 3; refresh++) {
+                assertThat(client.queryRows(TOTALS)).isEqualTo(computeTotals(100));
+            }
+
+            Files.delete(obstacle);
+            await().atMost(HEALTH_TIMEOUT).until(() -> isHealthy(worker));
+            cluster.getProcesses().stopNode("worker-2");
+            assertThat(client.queryRows(TOTALS)).isEqualTo(computeTotals(100));
+        }
+    }
+
+    private static boolean isHealthy(NodeStatus node) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request =
+                    HttpRequest.newBuilder(node.getHttpUri("/health")).build();
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
         }
     }
 

@@ -32,6 +32,7 @@ public final class ShardTail {
     private final LogReader log;
     private final TableLogReader reader;
     private final TailHeapBudget heapBudget;
+    private final SpillableMemory memory;
     private final ReentrantLock writerLock = new ReentrantLock();
     private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
@@ -63,7 +64,14 @@ public final class ShardTail {
                 .toArray();
         // A listener that referenced this tail would keep it alive for each open view.
         AtomicBoolean lossFlag = hasLostBytes;
-        writer = new TailWriter(table, shardCount, shardOffsets, memory.withLossListener(() -> lossFlag.set(true)));
+        Runnable lossListener = () -> lossFlag.set(true);
+        this.memory = memory.withLossListener(lossListener);
+        writer = new TailWriter(
+                table,
+                shardCount,
+                shardOffsets,
+                this.memory,
+                table.isKeyed() ? null : new ChunkRereader(table, shard, log, heapBudget, lossListener));
         published = new TailView(
                 table, log.getShardCount(), new LogRange(shard, startPosition, startPosition), List.of(), null);
     }
@@ -144,6 +152,7 @@ public final class ShardTail {
         // Sealing comes first, so that its failure leaves the writer at the published position.
         sealIfRequested(lockedWriter);
         if (!result.entries().isEmpty()) {
+            memory.checkSpillShare();
             heapBudget.runDecoder(() -> {
                 appendEntries(lockedWriter, result.entries());
                 recordOpenBytes(lockedWriter);

@@ -13,6 +13,9 @@ import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive changes of one table in one shard, as columns. */
@@ -35,7 +38,17 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
 
     long getLastPosition();
 
+    /** Returns whether reading a column waits for the log. */
+    default boolean isDropped() {
+        return false;
+    }
+
     EncodedColumn getColumn(int storedColumn);
+
+    /** Returns {@link #getColumn} for the distinct {@code storedColumns}, which a dropped chunk reads together and at once. */
+    default IntFunction<EncodedColumn> fetchColumns(Supplier<List<Integer>> storedColumns) {
+        return this::getColumn;
+    }
 
     /** Returns the decoded size of a column, in which every row has its own copy of a repeated value. */
     long getFlatSizeInBytes(int storedColumn);
@@ -76,19 +89,29 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
 
     /** Returns a new list of the table's or hidden {@code columns}. */
     default List<EncodedColumn> getScanColumns(List<Integer> columns) {
+        IntFunction<EncodedColumn> stored = fetchColumns(() -> listStoredColumns(columns));
         List<EncodedColumn> encoded = new ArrayList<>(columns.size());
         for (int column : columns) {
             encoded.add(
                     column >= 0
-                            ? getColumn(FIRST_TABLE_COLUMN + column)
+                            ? stored.apply(FIRST_TABLE_COLUMN + column)
                             : switch (HiddenColumn.forIndex(column)) {
-                                case BUCKET -> getColumn(BUCKET_COLUMN);
-                                case OFFSET -> getColumn(OFFSET_COLUMN);
+                                case BUCKET -> stored.apply(BUCKET_COLUMN);
+                                case OFFSET -> stored.apply(OFFSET_COLUMN);
                                 case ROW_IDENTITY ->
-                                    HiddenColumn.deriveIdentities(getColumn(BUCKET_COLUMN), getColumn(OFFSET_COLUMN));
+                                    HiddenColumn.deriveIdentities(
+                                            stored.apply(BUCKET_COLUMN), stored.apply(OFFSET_COLUMN));
                             });
         }
         return encoded;
+    }
+
+    private static List<Integer> listStoredColumns(List<Integer> columns) {
+        return columns.stream()
+                .flatMap(column ->
+                        column >= 0 ? Stream.of(FIRST_TABLE_COLUMN + column) : Stream.of(BUCKET_COLUMN, OFFSET_COLUMN))
+                .distinct()
+                .toList();
     }
 
     /** Estimates the decoded size of {@code rowCount} values of a table's or hidden {@code column}. */

@@ -4,6 +4,9 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.HiddenRows;
 import com.sonmar.keyed.SupersessionMarks;
@@ -22,6 +25,9 @@ final class TailPiece implements RowRun {
     /** The only rows that may be within the scan's bounds; null if any row may be. */
     private final int @Nullable [] candidateRows;
 
+    /** It does not change, so that a scan reserves memory for every chunk that it fetches. */
+    private final boolean isDropped;
+
     TailPiece(
             TableDefinition table,
             TailChunk chunk,
@@ -31,6 +37,7 @@ final class TailPiece implements RowRun {
         this.candidateRows = candidateRows;
         this.table = table;
         this.chunk = chunk;
+        isDropped = chunk.isDropped();
         this.startPosition = startPosition;
         this.endPosition = endPosition;
     }
@@ -54,7 +61,23 @@ final class TailPiece implements RowRun {
     }
 
     @Override
+    public boolean isRemote() {
+        return isDropped;
+    }
+
+    @Override
+    public MemoryReservation reserveMemory(List<Integer> columns) {
+        return isDropped
+                ? MemoryTree.PROCESS.getAccount(MemoryUse.ROW_GROUPS).reserveBytes(estimateSizeInBytes(columns))
+                : MemoryReservation.NONE;
+    }
+
+    @Override
     public FetchedRows fetchRows(List<Integer> columns) {
+        if (isDropped) {
+            EncodedBatch rows = selectVisibleRows(columns);
+            return consumer -> consumer.accept(rows);
+        }
         return consumer -> consumer.accept(selectVisibleRows(columns));
     }
 

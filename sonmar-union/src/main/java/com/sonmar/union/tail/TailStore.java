@@ -28,6 +28,9 @@ public final class TailStore {
     /** The open chunks of all tails. Their arrays take up to twice this much heap. */
     private static final long MAX_OPEN_BYTES = HeapLimit.OPEN_TAIL_CHUNKS.getBytes();
 
+    /** The tails' marks, hash tables and directories may take what segments and their garbage leave of the off-heap budget. */
+    private static final double UNEVICTABLE_FRACTION = 0.25;
+
     private static final int MAX_INLINE_ENTRY_COUNT = 4;
     private static final long MAX_INLINE_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -44,7 +47,7 @@ public final class TailStore {
     public TailStore(LogReader log, Archive archive, SpillableMemory memory) {
         this.log = log;
         this.archive = archive;
-        this.memory = memory;
+        this.memory = memory.withQuota(UNEVICTABLE_FRACTION);
     }
 
     public LogReader getLog() {

@@ -29,6 +29,7 @@ final class TailWriter {
     private final boolean storesDigests;
     private final int shardCount;
     private final SpillableMemory memory;
+    private final @Nullable ChunkRereader rereader;
     /** By {@code bucket / shardCount}. */
     private final long[] nextOffsets;
     /** The newest row of each key. A row's number is its chunk's times {@link TailChunk#CAPACITY}, plus its index there. */
@@ -40,11 +41,18 @@ final class TailWriter {
     private LongVector openStartOffsets = LongVector.of();
     private @Nullable SupersessionMarks openMarks;
     private long[] openColumnSizes = {};
+    private int openFirstEntryRow;
     private long openBytes;
     private long preallocatedBytes;
     private long rowCount;
 
-    TailWriter(TableDefinition table, int shardCount, long[] startOffsets, SpillableMemory memory) {
+    TailWriter(
+            TableDefinition table,
+            int shardCount,
+            long[] startOffsets,
+            SpillableMemory memory,
+            @Nullable ChunkRereader rereader) {
+        this.rereader = rereader;
         this.table = table;
         this.shardCount = shardCount;
         this.memory = memory;
@@ -92,6 +100,7 @@ final class TailWriter {
         for (int start = 0; start < changes.getRowCount(); ) {
             if (openColumns.isEmpty()) {
                 openChunk();
+                openFirstEntryRow = start;
             }
             int openRowCount = openColumns.getFirst().size();
             int end = Math.min(
@@ -121,7 +130,7 @@ final class TailWriter {
         if (getOpenChunk() instanceof OpenChunk open) {
             List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
             chunks.addAll(sealedChunks);
-            chunks.add(new SealedChunk(open, table, memory));
+            chunks.add(new SealedChunk(open, openFirstEntryRow, table, memory, rereader));
             sealedChunks = Collections.unmodifiableList(chunks);
             openColumns = List.of();
             openBytes = 0;
