@@ -18,6 +18,6 @@ Tiering nodes write a heartbeat, by which `reclaim` refuses an ancestor that has
 | Copy the archive | Iceberg's locations are absolute, so every manifest would be rewritten, and a restore would take hours. |
 
 **Cost.** Files from before a restore stay until `reclaim`. A restore copies the offloaded log that its tables and cuts need. Each tiering node writes one small object every 30 s.
-`reclaim` on a rehearsal still takes the objects of a source whose tiering nodes have been down since the restore; that source's tiering nodes then exit.
+A heartbeat does not show a source whose tiering nodes have been down since the restore, so `reclaim` refuses every source whose disks the restore did not take over, unless the operator declares it lost with `--lost-log-id`.
 
 **Tests.** `RestoreRehearsalTest`; `StoreOwnershipTest.backupReplacesDeletedObjects`.

@@ -238,7 +238,7 @@ public final class ObjectStore implements AutoCloseable {
                 return result;
             } catch (SdkException | IOException e) {
                 int status = e instanceof SdkServiceException response ? response.statusCode() : 0;
-                SqlState state = hasErrorCode(e, "NoSuchBucket") ? SqlState.IO_ERROR : toSqlState(status);
+                SqlState state = toSqlState(status, e);
                 if (!Thread.currentThread().isInterrupted()) {
                     endpoint.recordAttempt(state != SqlState.IO_ERROR);
                 }
@@ -246,6 +246,7 @@ public final class ObjectStore implements AutoCloseable {
                 boolean isPermanent = status >= 300
                         && status < 500
                         && !TRANSIENT_CLIENT_STATUSES.contains(status)
+                        && (status != NOT_FOUND || state == SqlState.UNDEFINED_FILE || hasErrorCode(e, "NoSuchBucket"))
                         && !hasErrorCode(e, "RequestTimeout")
                         && !hasErrorCode(e, S3Endpoint.CLOCK_SKEW_CODE);
                 if (isPermanent || System.nanoTime() - deadline > 0) {
@@ -272,9 +273,10 @@ public final class ObjectStore implements AutoCloseable {
                 && errorCode.equals(response.awsErrorDetails().errorCode());
     }
 
-    private static SqlState toSqlState(int httpStatus) {
+    /** A proxy without a route to the store answers 404 too, so only the store's own error code means a missing object. */
+    private static SqlState toSqlState(int httpStatus, Exception failure) {
         return switch (httpStatus) {
-            case NOT_FOUND -> SqlState.UNDEFINED_FILE;
+            case NOT_FOUND -> hasErrorCode(failure, "NoSuchKey") ? SqlState.UNDEFINED_FILE : SqlState.IO_ERROR;
             case RANGE_NOT_SATISFIABLE -> SqlState.DATA_CORRUPTED;
             default -> SqlState.IO_ERROR;
         };

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -58,6 +59,22 @@ class ObjectStoreTimeoutTest {
         store.write(store.toLocation("key"), new byte[1]);
 
         assertThat(requestCount).hasValueGreaterThanOrEqualTo(22);
+    }
+
+    @Test
+    void onlyTheErrorCodeOfTheStoreMeansAMissingObject() {
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                String body = requestCount.incrementAndGet() < 4
+                        ? "404 page not found"
+                        : "<Error><Code>NoSuchKey</Code></Error>";
+                exchange.sendResponseHeaders(404, body.length());
+                exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+
+        assertThat(store.readIfExists(store.toLocation("key"))).isEmpty();
+        assertThat(requestCount).hasValue(4);
     }
 
     @Test

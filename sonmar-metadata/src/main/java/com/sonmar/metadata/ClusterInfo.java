@@ -42,6 +42,11 @@ public record ClusterInfo(
 
     /** Returns the key prefix under which only this log writes, with no trailing slash. */
     public String getObjectPrefix() {
-        return ancestors.isEmpty() ? clusterId : clusterId + "/restores/" + logId;
+        return ancestors.isEmpty() ? clusterId : getRestoresPrefix() + logId;
+    }
+
+    /** Returns what precedes the log ID in the key prefix of each restored log of this cluster. */
+    public String getRestoresPrefix() {
+        return clusterId + "/restores/";
     }
 }

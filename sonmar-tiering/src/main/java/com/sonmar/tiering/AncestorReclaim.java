@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.sonmar.archive.ObjectStore;
@@ -13,6 +14,7 @@ import com.sonmar.metadata.TableHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -44,6 +46,7 @@ public final class AncestorReclaim {
             return;
         }
         checkOtherLogsUnused();
+        checkNoUnfinishedRestore();
         LogMarkers markers = new LogMarkers(store, cluster.clusterId());
         checkAncestorsEnded(markers, lostLogIds);
         report.accept("Waiting %d s for a heartbeat of the former logs.".formatted(2 * heartbeatInterval.toSeconds()));
@@ -111,6 +114,24 @@ public final class AncestorReclaim {
                         store.toLocation(BackupName.getLogPrefix(cluster.clusterId(), logId)),
                         store.toLocation(other.cluster().getObjectPrefix() + "/"));
             }
+        }
+    }
+
+    /** A restore that has not stored its backup has copied rows that no erasure would remove. It may still be running. */
+    private void checkNoUnfinishedRestore() {
+        String restoresLocation = store.toLocation(cluster.getRestoresPrefix());
+        Set<String> logIds = new TreeSet<>();
+        store.forEachLocation(
+                restoresLocation,
+                location -> logIds.add(Splitter.on('/')
+                        .splitToList(location.substring(restoresLocation.length()))
+                        .getFirst()));
+        logIds.remove(cluster.logId());
+        getAncestorLogIds().forEach(logIds::remove);
+        if (!logIds.isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "cannot reclaim objects while the bucket has the copies of restores that have no backup. Unless they are still running, delete %s",
+                    logIds.stream().map(logId -> restoresLocation + logId + "/").toList());
         }
     }
 

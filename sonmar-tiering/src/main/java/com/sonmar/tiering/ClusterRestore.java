@@ -148,6 +148,8 @@ public final class ClusterRestore {
                 new RestoredRegisters(store, listing, log, catalog).selectRegisters(isIdle, report);
         restored = restored.withCut(new CatalogBackup.LogCut(recovered.endPositions(), registers, needsDisks()));
 
+        report.accept("Copying the offloaded log to %s; if this restore fails, delete that."
+                .formatted(store.toLocation(cluster.getObjectPrefix() + "/")));
         // The backup makes the new log a source of later restores, so everything that those read precedes it.
         log.copySegments(new OffloadStore(store, cluster));
         disks.addLogId(cluster.logId());
@@ -198,6 +200,10 @@ public final class ClusterRestore {
         if (!lostObjects.isEmpty()) {
             losses.add(
                     "Objects of the offloaded log are missing, so their tables cannot be read: " + lostObjects + ".");
+        }
+        if (!log.listCoverageErrors().isEmpty()) {
+            losses.add("Offsets files are damaged, so these snapshots of tables or saved cuts cannot be read: "
+                    + log.listCoverageErrors() + ".");
         }
         if (!lostIndexes.isEmpty()) {
             losses.add("Indexes of the offloaded log are corrupt, so their entries are not restored: " + lostIndexes

@@ -35,7 +35,7 @@ final class LogOffloader {
     static final int SHARD_PARALLELISM = 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogOffloader.class);
-    private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
+    static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
 
     /** A segment is in memory three times while it is encoded. */
@@ -76,7 +76,7 @@ final class LogOffloader {
                 Maps.transformValues(
                         peers.assignShards(cut.positions().size(), 0),
                         shards -> new CopyRequest(shards, cut.positions(), retention, repairsSegments)),
-                COPY_TIMEOUT,
+                _ -> COPY_TIMEOUT,
                 this::copyShards);
         store.getCuts().writeCut(cut);
     }

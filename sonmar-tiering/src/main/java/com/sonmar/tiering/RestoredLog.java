@@ -1,5 +1,7 @@
 package com.sonmar.tiering;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
@@ -8,6 +10,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.restore.ChainBuilder;
 import com.sonmar.log.restore.RecoveredLog;
@@ -23,6 +26,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The log that a restore can offer: the offloaded segments, and after them the entries on the log nodes' disks. */
@@ -39,6 +44,9 @@ final class RestoredLog {
     private final List<List<SegmentRange>> segments;
     /** The positions that some table lacks and that neither a segment nor a shard holds. */
     private final List<SegmentRange> lostRanges = new ArrayList<>();
+
+    /** By location, the errors of the snapshots' offsets files that are missing or corrupt. */
+    private final Map<String, String> coverageErrors = new TreeMap<>();
 
     private final InheritedSegments neededSegments = new InheritedSegments();
     private final Multimap<SegmentRange, String> missingObjects = HashMultimap.create();
@@ -63,7 +71,7 @@ final class RestoredLog {
     void requireEntries(Catalog catalog, List<Long> positions) {
         for (TableEntry table : catalog.getTables()) {
             neededSegments.addEntries(
-                    table.definition().id(), archive.loadCoverage(table).positions(), positions);
+                    table.definition().id(), findCoveredPositions(table).orElse(table.startPositions()), positions);
         }
     }
 
@@ -87,8 +95,16 @@ final class RestoredLog {
 
     /** Returns whether the log has the part of {@code range} that the snapshot of {@code table} lacks. */
     boolean coversRange(SegmentRange range, TableEntry table) {
-        long start = Math.max(range.start(), getCoveredPosition(table, range.shard()));
+        long start = Math.max(
+                range.start(),
+                findCoveredPositions(table)
+                        .map(positions -> positions.get(range.shard()))
+                        .orElse(range.end()));
         return start >= range.end() || coversRange(new SegmentRange(range.shard(), start, range.end()));
+    }
+
+    List<String> listCoverageErrors() {
+        return List.copyOf(coverageErrors.values());
     }
 
     RecoveredLog getRecovered() {
@@ -101,8 +117,9 @@ final class RestoredLog {
 
     /** Returns whether the log is complete from the snapshot of {@code table} to {@code positions}. */
     boolean hasEntries(TableEntry table, List<Long> positions) {
-        return IntStream.range(0, segments.size())
-                .allMatch(shard -> positions.get(shard) <= findEndPosition(shard, getCoveredPosition(table, shard)));
+        return findCoveredPositions(table).stream()
+                .allMatch(starts -> IntStream.range(0, segments.size())
+                        .allMatch(shard -> positions.get(shard) <= findEndPosition(shard, starts.get(shard))));
     }
 
     /** Copies the required segments to {@code target}, and declares there that the lost positions have no entries. */
@@ -173,7 +190,8 @@ final class RestoredLog {
 
     private LongSummaryStatistics summarizeCoverages(int shard, Catalog catalog) {
         return catalog.getTables().stream()
-                .mapToLong(table -> getCoveredPosition(table, shard))
+                .flatMap(table -> findCoveredPositions(table).stream())
+                .mapToLong(positions -> positions.get(shard))
                 .summaryStatistics();
     }
 
@@ -189,7 +207,22 @@ final class RestoredLog {
         return SegmentRange.findFirstGap(segments.get(shard), position);
     }
 
-    private long getCoveredPosition(TableEntry table, int shard) {
-        return archive.loadCoverage(table).positions().get(shard);
+    /** Returns nothing if the offsets file is damaged. No query can read that snapshot, so it must not stop the other tables' restore. */
+    private Optional<List<Long>> findCoveredPositions(TableEntry table) {
+        if (table.archive() != null
+                && coverageErrors.containsKey(table.archive().offsetsLocation())) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(archive.loadCoverage(table).positions());
+        } catch (SonmarException e) {
+            if (!ObjectStore.isDamage(e)) {
+                throw e;
+            }
+            coverageErrors.put(
+                    requireNonNull(table.archive()).offsetsLocation(),
+                    "table \"%s\": %s".formatted(table.definition().name(), e.getMessage()));
+            return Optional.empty();
+        }
     }
 }

@@ -5,14 +5,17 @@ import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.parquet.ColumnStatistics;
+import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Value;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,13 +24,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 
 /**
  * Divides the shards of a tiering round among the tiering nodes, so that a table's rate is not limited to one node's.
  *
  * <p>The others only write files, under the lease and the pin of the table's task, which alone commits. It runs a part
- * itself if the part's node fails; whatever that node still writes is never referenced, and expiry deletes it.
+ * itself if the part's node fails or times out, which ends the part there too; whatever that node has written is never referenced, and expiry deletes it.
  */
 final class SharedRound {
     static final RpcMethod<PartRequest, PartReply> WRITE_PART =
@@ -39,11 +44,32 @@ final class SharedRound {
     private final TieringPeers peers;
 
     /** {@code endPositions} is 0 for the shards of other parts. */
-    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {}
+    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {
+        Duration getTimeout() {
+            return PART_TIMEOUT.plus(spreadPeriod);
+        }
+    }
 
-    record PartReply(LogCoverage end, List<EncodedFile> files, List<EncodedDeletes> deletes) {}
+    /** {@code deletesLocation} is that of a {@link PartDeletes}, if the part deletes rows. */
+    record PartReply(
+            LogCoverage end,
+            List<EncodedFile> files,
+            @Nullable String deletesLocation) {}
 
-    private record EncodedDeletes(ArchiveFile file, int[] rows) {}
+    /** It has the earlier deletes of each file too, so its size follows the table's, and it is an object instead of a message. */
+    private record PartDeletes(List<EncodedDeletes> files) {}
+
+    private record EncodedDeletes(ArchiveFile file, byte[] rows) {
+        static EncodedDeletes encodeRows(ArchiveFile file, RoaringBitmap rows) {
+            ByteBuffer bytes = ByteBuffer.allocate(rows.serializedSizeInBytes());
+            rows.serialize(bytes);
+            return new EncodedDeletes(file, bytes.array());
+        }
+
+        RoaringBitmap decodeRows() {
+            return new ImmutableRoaringBitmap(ByteBuffer.wrap(rows)).toRoaringBitmap();
+        }
+    }
 
     private record EncodedStatistics(long nullCount, long valueCount, Value min, Value max) {
         static EncodedStatistics encodeStatistics(Column column, ColumnStatistics statistics) {
@@ -99,24 +125,32 @@ final class SharedRound {
                         spreadPeriod));
         return mergeParts(
                 context.archive().loadCoverage(base),
-                peers.runRequests(WRITE_PART, requests, PART_TIMEOUT.plus(spreadPeriod), this::writePart));
+                peers.runRequests(WRITE_PART, requests, PartRequest::getTimeout, this::writePart));
     }
 
     PartReply writePart(PartRequest request) {
         SnapshotChange.Tiering change = new TieringRound(context, request.locations, request.base, request.spreadPeriod)
                 .writeChange(request.endPositions);
         context.meterRegistry().counter("sonmar.tiering.parts").increment();
+        String deletesLocation = null;
+        if (!change.deletedRows().isEmpty()) {
+            deletesLocation = request.locations.createLocation(".part");
+            context.archive()
+                    .getStore()
+                    .write(
+                            deletesLocation,
+                            ChecksummedCodec.encodeObject(new PartDeletes(change.deletedRows().entrySet().stream()
+                                    .map(deletes -> EncodedDeletes.encodeRows(deletes.getKey(), deletes.getValue()))
+                                    .toList())));
+        }
         return new PartReply(
                 change.end(),
                 change.addedFiles().stream().map(EncodedFile::encodeFile).toList(),
-                change.deletedRows().entrySet().stream()
-                        .map(deletes -> new EncodedDeletes(
-                                deletes.getKey(), deletes.getValue().toArray()))
-                        .toList());
+                deletesLocation);
     }
 
     /** Each part advances only its own shards and their buckets, so the maximum is the sum of all progress. */
-    private static SnapshotChange.Tiering mergeParts(LogCoverage start, Collection<PartReply> parts) {
+    private SnapshotChange.Tiering mergeParts(LogCoverage start, Collection<PartReply> parts) {
         Long[] positions = start.positions().toArray(Long[]::new);
         long[] offsets = start.offsets().clone();
         List<WrittenFile> files = new ArrayList<>();
@@ -127,7 +161,13 @@ final class SharedRound {
                     shard -> Math.max(positions[shard], part.end.positions().get(shard)));
             Arrays.setAll(offsets, bucket -> Math.max(offsets[bucket], part.end.offsets()[bucket]));
             part.files.forEach(file -> files.add(file.decodeFile()));
-            part.deletes.forEach(deletes -> deletedRows.put(deletes.file, RoaringBitmap.bitmapOf(deletes.rows)));
+            if (part.deletesLocation instanceof String location) {
+                ObjectStore store = context.archive().getStore();
+                ChecksummedCodec.decodeObject(location, store.read(location), PartDeletes.class)
+                        .files
+                        .forEach(deletes -> deletedRows.put(deletes.file, deletes.decodeRows()));
+                store.delete(location);
+            }
         }
         return new SnapshotChange.Tiering(start, new LogCoverage(List.of(positions), offsets), files, deletedRows);
     }

@@ -109,6 +109,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     /** The archive has every write that was acknowledged before this time; null until the snapshot is read. */
     private final AtomicReference<@Nullable Instant> coveredTime = new AtomicReference<>();
 
+    private final CutTimes cutTimes = new CutTimes();
     private final Instant startTime = Instant.now();
     /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
     private volatile long sweepDueNanos = System.nanoTime();
@@ -273,6 +274,10 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         return Duration.between(Objects.requireNonNullElse(coveredTime.get(), startTime), Instant.now());
     }
 
+    private void raiseCoveredTime(Instant time) {
+        coveredTime.updateAndGet(earlier -> earlier == null ? time : Comparators.max(earlier, time));
+    }
+
     /** Continues the lag of the previous lease. */
     private void restoreCoveredTime() {
         try {
@@ -321,6 +326,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private RoundTarget readFreshTarget() {
         Instant time = Instant.now();
         CutRound round = Futures.getResult(context.log().runCutRound());
+        cutTimes.addCut(round.positions(), time);
         return new RoundTarget(new CutPositions(round.positions(), round.barrierVersion()), time);
     }
 
@@ -345,6 +351,10 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         RoundResult result = RoundResult.BEHIND;
         while (result == RoundResult.BEHIND) {
             result = runOnHead(head -> runRound(head, target));
+            if (result == RoundResult.BEHIND) {
+                // The writes during a catch-up are the next backlog, whose steps need times too.
+                readFreshTarget();
+            }
         }
         if (result == RoundResult.TRUNCATED) {
             Futures.getResult(context.log()
@@ -352,8 +362,8 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                             context.metadata().getCatalogStore().readLatest().getContentVersion()));
             return runRounds(readFreshTarget());
         }
-        if (result == RoundResult.CAUGHT_UP && target.time() instanceof Instant time) {
-            coveredTime.set(time);
+        if (result == RoundResult.CAUGHT_UP) {
+            cutTimes.findTime(target.cut().positions()).ifPresent(this::raiseCoveredTime);
         }
         return result;
     }
@@ -404,10 +414,11 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             change = change.withCoveredContent(contentId);
         }
         context.metadata().raiseMinPositions(change.end().positions());
-        if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
-                .isEmpty()) {
+        Optional<Instant> endTime = cutTimes.findTime(positions);
+        if (tryCommit(head, endTime.map(change::withCoveredTime).orElse(change)).isEmpty()) {
             return RoundResult.BEHIND;
         }
+        endTime.ifPresent(this::raiseCoveredTime);
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;

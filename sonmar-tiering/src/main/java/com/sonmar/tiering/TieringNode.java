@@ -176,8 +176,8 @@ public final class TieringNode implements RoleService {
             TableTask task = tasks.get(request.tableId());
             return task == null ? CompletableFuture.completedFuture(false) : task.submitProcedure(request);
         });
-        registerPeerMethod(node, SharedRound.WRITE_PART, sharedRound::writePart);
-        registerPeerMethod(node, LogOffloader.COPY_SHARDS, offloader::copyShards);
+        registerPeerMethod(node, SharedRound.WRITE_PART, SharedRound.PartRequest::getTimeout, sharedRound::writePart);
+        registerPeerMethod(node, LogOffloader.COPY_SHARDS, _ -> LogOffloader.COPY_TIMEOUT, offloader::copyShards);
         executor.execute(
                 new PeriodicJob(
                                 "Heartbeat",
@@ -208,16 +208,15 @@ public final class TieringNode implements RoleService {
         return this;
     }
 
-    private <Q, R> void registerPeerMethod(NodeContext node, RpcMethod<Q, R> method, Function<Q, R> handler) {
+    private <Q, R> void registerPeerMethod(
+            NodeContext node, RpcMethod<Q, R> method, Function<Q, Duration> getTimeout, Function<Q, R> handler) {
         node.rpcServer()
                 .register(
                         method,
-                        request -> CompletableFuture.supplyAsync(
-                                () -> {
-                                    context.storeVerifier().requireVerified();
-                                    return handler.apply(request);
-                                },
-                                executor));
+                        request -> TieringPeers.serveRequest(executor, getTimeout.apply(request), () -> {
+                            context.storeVerifier().requireVerified();
+                            return handler.apply(request);
+                        }));
     }
 
     /** Trims what was already committed at the previous call. */

@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -36,12 +40,26 @@ record TieringPeers(Membership membership, RpcClient rpc, Member self) {
 
     /** Runs all requests at once, and returns their replies. {@code handler} is this node's implementation of {@code method}. */
     <Q, R> List<R> runRequests(
-            RpcMethod<Q, R> method, Map<Member, Q> requestsByNode, Duration timeout, Function<Q, R> handler) {
+            RpcMethod<Q, R> method,
+            Map<Member, Q> requestsByNode,
+            Function<Q, Duration> getTimeout,
+            Function<Q, R> handler) {
         return TaskGroup.mapConcurrently(
                 List.copyOf(requestsByNode.entrySet()),
                 requestsByNode.size(),
-                request -> tryCall(request.getKey(), method, request.getValue(), timeout)
+                request -> tryCall(request.getKey(), method, request.getValue(), getTimeout.apply(request.getValue()))
                         .orElseGet(() -> handler.apply(request.getValue())));
+    }
+
+    /** Runs a peer's request, and interrupts it once the peer has stopped waiting and runs it itself. */
+    static <R> CompletableFuture<R> serveRequest(ExecutorService executor, Duration timeout, Supplier<R> handler) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        Future<?> task = executor.submit(() -> reply.completeAsync(handler, Runnable::run));
+        return reply.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS).whenComplete((_, failure) -> {
+            if (failure instanceof TimeoutException) {
+                task.cancel(true);
+            }
+        });
     }
 
     private <Q, R> Optional<R> tryCall(Member node, RpcMethod<Q, R> method, Q request, Duration timeout) {

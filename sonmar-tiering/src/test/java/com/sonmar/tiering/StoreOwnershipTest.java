@@ -196,6 +196,12 @@ class StoreOwnershipTest {
         assertThatThrownBy(() -> reclaim.reclaimObjects(Set.of(), _ -> {})).hasMessageContaining("--lost-log-id");
         assertThat(new BackupStore(store).listBackups(source.cluster())).isNotEmpty();
 
+        String unfinishedRestore = store.toLocation(rehearsal.getRestoresPrefix() + "killed/");
+        store.write(unfinishedRestore + "log/0/index/0-1", new byte[1]);
+        assertThatThrownBy(() -> reclaim.reclaimObjects(Set.of(source.cluster().logId()), _ -> {}))
+                .hasMessageContaining(unfinishedRestore);
+        store.deleteObjects(unfinishedRestore, _ -> true);
+
         reclaim.reclaimObjects(Set.of(source.cluster().logId()), _ -> {});
         assertThat(new BackupStore(store).listBackups(source.cluster())).isEmpty();
     }

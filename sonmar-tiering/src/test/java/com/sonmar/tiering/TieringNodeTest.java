@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ObjectLocations;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -17,12 +20,14 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Value;
+import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.LatestPins;
+import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
@@ -38,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -294,6 +300,68 @@ class TieringNodeTest {
             double secondsSinceStop = Duration.between(stopTime, Instant.now()).toMillis() / 1e3;
             assertThat(meters.get("sonmar.tiering.lag").gauge().value()).isGreaterThan(secondsSinceStop);
         });
+    }
+
+    @Test
+    void coveredTimeAdvancesWithEachStepOfABacklog() {
+        fixture =
+                new TieringFixture(directory, Map.of("tiering.interval", "100ms", "tiering.round-rows-per-shard", "1"));
+        fixture.stopNode("tiering-1");
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        fixture.metadata.getCatalogStore().setTieringPaused(table.id(), true);
+        AtomicInteger pausedRoundCount = new AtomicInteger();
+        // A read returns one entry, so that each step of the backlog is small.
+        LogClient log = fixture.interceptCalls("runCutRound", _ -> pausedRoundCount.incrementAndGet());
+        fixture.startTieringNode("tiering-1", Reflection.newProxy(LogClient.class, (_, method, arguments) -> {
+            if (arguments != null && arguments[0] instanceof ReadRequest read) {
+                arguments[0] = new ReadRequest(read.shard(), read.fromPosition(), read.tableId(), 1, read.maxWait());
+            }
+            return method.invoke(log, arguments);
+        }));
+        for (int step = 0; step < 4; step++) {
+            appendEvents(table, step * 100, 100);
+            int minRoundCount = pausedRoundCount.get() + 6;
+            await().atMost(TIMEOUT).until(() -> pausedRoundCount.get() >= minRoundCount);
+        }
+
+        fixture.metadata.getCatalogStore().setTieringPaused(table.id(), false);
+        fixture.tierTable(table);
+
+        assertThat(fixture.metadata.getCatalogStore().readHistory().getFirst().retained().stream()
+                        .filter(entry -> Arrays.stream(fixture.archive
+                                                .loadCoverage(entry)
+                                                .offsets())
+                                        .sum()
+                                < 400)
+                        .flatMap(entry -> fixture.archive.loadSnapshot(entry).findCoveredTime().stream())
+                        .distinct())
+                .hasSizeGreaterThan(1)
+                .isSorted();
+    }
+
+    @Test
+    void replyToAPartDoesNotGrowWithItsDeletes() {
+        fixture = new TieringFixture(directory, Map.of());
+        Member peer = fixture.startTieringNode("tiering-2").self();
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(0), 1);
+        appendEvents(table, 0, 100_000);
+        fixture.tierTable(table);
+        appendEvents(table, 0, 100_000);
+
+        SharedRound.PartReply reply = fixture.rpcClient
+                .call(
+                        peer.rpcAddress(),
+                        SharedRound.WRITE_PART,
+                        new SharedRound.PartRequest(
+                                new ObjectLocations(fixture.getTableLocation(table), "lease"),
+                                fixture.readHead(table),
+                                fixture.getEndPositions(),
+                                Duration.ZERO),
+                        TIMEOUT)
+                .join();
+
+        assertThat(MessageCodec.encode(reply).length).isLessThan(20_000);
+        assertThat(fixture.store.hasObject(reply.deletesLocation())).isTrue();
     }
 
     @Test

@@ -153,6 +153,10 @@ public final class LoadBalancer implements Target, AutoCloseable {
                     case TIMED_OUT -> hasRecentReply();
                     case FAILED -> false;
                 };
+                if (!isHealthy) {
+                    // The connections of a process that has ended would each fail one request after its restart.
+                    target.closeIdleSessions();
+                }
             }
             return isHealthy;
         }

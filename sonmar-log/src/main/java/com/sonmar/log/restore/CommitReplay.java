@@ -104,8 +104,11 @@ public final class CommitReplay {
         Map<Integer, Long> laterStartsByShard = new HashMap<>();
         visitRecords(commitChain, record -> {
             boolean isInBackup = isInBackup(record);
-            if (record.retention().isFirst()) {
-                Arrays.setAll(usedEnds, record.positions()::get);
+            if (isInBackup) {
+                // Each position has used an index. A shard without parts since a restore has no floor that says so.
+                Arrays.setAll(
+                        usedEnds,
+                        shard -> Math.max(usedEnds[shard], record.positions().get(shard)));
             }
             long[] floors = isInBackup ? usedEnds : laterFloors;
             record.retention()

@@ -108,6 +108,11 @@ final class ClusterProbe implements AutoCloseable {
         }
     }
 
+    /** Trims all that is committed. The caller has backed it up. */
+    void trimLog() {
+        log.trim(log.runCutRound().join().positions()).join();
+    }
+
     /** Returns whether every shard is trimmed up to {@code positions}. */
     boolean isTrimmedTo(List<Long> positions) {
         return IntStream.range(0, positions.size())

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A corrupt index of the offloaded log is a loss only if no disk and no other segment has its entries. */
+/** A restore serves all that it does not name as lost. A corrupt index is a loss only if no disk and no other segment has its entries. */
 class CorruptIndexRestoreTest {
     @Test
     void disksReplaceCorruptIndexes() throws Exception {
@@ -40,6 +40,61 @@ class CorruptIndexRestoreTest {
 
             steps.startRemainingNodes();
             assertThat(cluster.queryRows("SELECT id FROM orders")).containsExactly(List.of("1"));
+        }
+    }
+
+    @Test
+    void damagedOffsetsFileFailsOnlyItsTable() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            cluster.execute(
+                    "CREATE TABLE scratch AS SELECT 1 AS id",
+                    "CALL sonmar.tier('scratch')",
+                    "CREATE TABLE orders AS SELECT 2 AS id",
+                    "CALL sonmar.save_cut('both', sonmar.current_cut())",
+                    "CALL sonmar.backup()");
+            String location;
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                cluster.getProcesses().killNode("tiering-1");
+                location = probe.readCatalog().getTable("scratch").archive().offsetsLocation();
+                probe.getStore().delete(location);
+            }
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+
+            assertThat(steps.runRestore()).contains("--allow-data-loss", "scratch", location);
+            assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 2 tables");
+            steps.startRemainingNodes();
+            assertThat(cluster.queryRows("SELECT id FROM orders")).containsExactly(List.of("2"));
+            assertThat(cluster.queryRows("SELECT /*+ cut('both') */ id FROM orders"))
+                    .containsExactly(List.of("2"));
+        }
+    }
+
+    @Test
+    void shardThatWasIdleSinceAnEarlierRestoreTakesWrites() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.putSetting("log.shards", "2"))) {
+            String insert = "INSERT INTO orders SELECT generate_series(1, 100)";
+            cluster.execute(
+                    "CREATE TABLE orders (id int) WITH (bucket_key = id)",
+                    "CREATE TABLE notes (id int) WITH (buckets = 1)",
+                    insert,
+                    "CALL sonmar.backup()");
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata();
+            steps.runRestore("--allow-data-loss");
+            steps.startRemainingNodes();
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                for (int trimCount = 0; trimCount < 2; trimCount++) {
+                    cluster.execute("INSERT INTO notes VALUES (1)", "CALL sonmar.backup()");
+                    probe.trimLog();
+                }
+            }
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+
+            assertThat(steps.runRestore()).contains("No acknowledged write is lost");
+            steps.startRemainingNodes();
+            cluster.execute(insert);
+            assertThat(cluster.queryRows("SELECT count(*) FROM orders")).containsExactly(List.of("200"));
         }
     }
 
