@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.execution.plan.Plans;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
@@ -133,8 +134,9 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {
-        try (UserLimits.Usage usage = userLimits.new Usage(options.userName());
-                QueryStatistics.Call call = statistics.new Call(options)) {
+        boolean hidesCounts = Plans.hidesRows(plan);
+        try (UserLimits.Usage usage = userLimits.new Usage(options.userName(), hidesCounts);
+                QueryStatistics.Call call = statistics.new Call(options, hidesCounts)) {
             return cpuThrottle.runQuery(
                     () -> memory.runQuery(budget -> runAttempt(plan, cut, options, budget, usage, call)));
         }

@@ -64,6 +64,7 @@ public final class QueryStatistics {
     /** One query, which is counted when this is closed. Thread-safe. */
     final class Call implements AutoCloseable {
         private final QueryOptions options;
+        private final boolean hidesCounts;
         private final long startNanos = System.nanoTime();
         private long readRowCount;
         private long viewGroupCount;
@@ -72,12 +73,14 @@ public final class QueryStatistics {
         private boolean hasSucceeded;
         private boolean hasNewView;
 
-        Call(QueryOptions options) {
+        /** With {@code hidesCounts}, the call counts no rows or groups. */
+        Call(QueryOptions options, boolean hidesCounts) {
             this.options = options;
+            this.hidesCounts = hidesCounts;
         }
 
         synchronized void recordStage(CacheUse cacheUse, ReadCounts counts) {
-            long rowCount = counts.archiveRowCount() + counts.tailRowCount();
+            long rowCount = hidesCounts ? 0 : counts.archiveRowCount() + counts.tailRowCount();
             readRowCount += rowCount;
             hasNewView |= cacheUse.kind() == CacheUse.Kind.NEW_VIEW;
             if (!cacheUse.isUsed() && rowCount > largestScanRowCount) {
@@ -87,7 +90,7 @@ public final class QueryStatistics {
         }
 
         synchronized void recordViewOutput(long groupCount) {
-            viewGroupCount += groupCount;
+            viewGroupCount += hidesCounts ? 0 : groupCount;
         }
 
         synchronized void recordSuccess() {

@@ -35,12 +35,15 @@ final class UserLimits {
     /** What one query has scanned, and the slot that it holds. */
     final class Usage implements AutoCloseable {
         private final @Nullable String userName;
+        private final boolean hidesCounts;
         private long scannedBytes;
         private @Nullable Semaphore heldSlots;
         private boolean isClosed;
 
-        Usage(@Nullable String userName) {
+        /** With {@code hidesCounts}, an error does not state the size of the scan. */
+        Usage(@Nullable String userName, boolean hidesCounts) {
             this.userName = userName;
+            this.hidesCounts = hidesCounts;
         }
 
         /** Starts another attempt of the query, which keeps its slot. */
@@ -56,8 +59,7 @@ final class UserLimits {
             scannedBytes += byteCount;
             if (scannedBytes > maxScannedBytes.getLimit(userName)) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
-                        "the query would scan %d bytes of the archive, but user \"%s\" may scan %d (%s); narrow its time range or select fewer columns",
-                        scannedBytes,
+                        "the query would scan %s bytes of the archive, but user \"%s\" may scan %d (%s); narrow its time range or select fewer columns", hidesCounts ? "more" : scannedBytes,
                         userName,
                         maxScannedBytes.getLimit(userName),
                         CoordinatorSettings.USER_MAX_SCAN_SIZE.key());

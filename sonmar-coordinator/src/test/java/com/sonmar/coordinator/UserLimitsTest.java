@@ -21,7 +21,7 @@ class UserLimitsTest {
 
     @Test
     void scanLimitAppliesToTheSumOfAQuerysScans() {
-        try (UserLimits.Usage usage = limits.new Usage("alice")) {
+        try (UserLimits.Usage usage = limits.new Usage("alice", false)) {
             usage.addScannedBytes(10_240);
 
             assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, usage, 1);
@@ -32,8 +32,8 @@ class UserLimitsTest {
     @NullSource
     @ValueSource(strings = "etl")
     void exemptUserHasNoLimit(String userName) {
-        try (UserLimits.Usage first = limits.new Usage(userName);
-                UserLimits.Usage second = limits.new Usage(userName)) {
+        try (UserLimits.Usage first = limits.new Usage(userName, false);
+                UserLimits.Usage second = limits.new Usage(userName, false)) {
             first.addScannedBytes(1L << 40);
 
             assertThatCode(() -> second.addScannedBytes(1L << 40)).doesNotThrowAnyException();
@@ -42,10 +42,10 @@ class UserLimitsTest {
 
     @Test
     void onlyLargeQueriesOfTheSameUserWaitForEachOther() {
-        UserLimits.Usage first = limits.new Usage("alice");
+        UserLimits.Usage first = limits.new Usage("alice", false);
         first.addScannedBytes(2000);
-        try (UserLimits.Usage second = limits.new Usage("alice");
-                UserLimits.Usage other = limits.new Usage("bob")) {
+        try (UserLimits.Usage second = limits.new Usage("alice", false);
+                UserLimits.Usage other = limits.new Usage("bob", false)) {
             other.addScannedBytes(2000);
             second.addScannedBytes(1024);
             assertFails(SqlState.INSUFFICIENT_RESOURCES, second, 1);
@@ -54,7 +54,7 @@ class UserLimitsTest {
             first.close();
 
             second.addScannedBytes(1);
-            assertFails(SqlState.INSUFFICIENT_RESOURCES, limits.new Usage("alice"), 2000);
+            assertFails(SqlState.INSUFFICIENT_RESOURCES, limits.new Usage("alice", false), 2000);
         }
     }
 

@@ -160,8 +160,9 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
             List<Batch> constants,
             FragmentOutput.PartialAggregate aggregation) {
         MovingTimes times = MovingTimes.forTable(branch, runner.getContext());
-        List<DerivedPlan.Step> deferredSteps = new ArrayList<>();
-        Pipeline viewBranch = new Pipeline(branch.source(), List.of(), List.of(), List.of());
+        List<Expression> deferredRestriction = branch.getRestriction().conjuncts().stream().filter(times::isMoving).toList();
+        List<DerivedPlan.Step> deferredSteps = new ArrayList<>(Transforms.mapList(deferredRestriction, DerivedPlan.Step::createFilter));
+        Pipeline viewBranch = new Pipeline(((Source.Table) branch.source()).deferConjuncts(deferredRestriction), List.of(), List.of(), List.of());
         for (Pipeline.Step step : branch.steps()) {
             if (step instanceof Pipeline.FilterStep(Expression predicate)) {
                 List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
@@ -197,11 +198,15 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
             SeparatedAggregation separated =
                     new SeparatedAggregation(branch.getColumnCount(), times, deferredSteps, pass);
             FragmentOutput.PartialAggregate output = separated.createViewOutput();
-            return (output.groupKeys().isEmpty()
-                            ? Optional.<ViewMirror.Version>empty()
-                            : runner.refreshMirror(rows, output))
+            DerivedPlan plan = separated.createPlan();
+            if (output.groupKeys().isEmpty()
+                    || !rows.canCompute(output)
+                    || !(deferredRestriction.isEmpty() || DerivedQuery.canReadHiddenGroups(plan, runner.getContext()))) {
+                return Optional.empty();
+            }
+            return runner.refreshMirror(rows, output)
                     .map(version -> new DerivedQuery(
-                                    separated.createPlan(),
+                                    plan,
                                     Lists.concatenate(
                                             List.of(new MirroredInput(version, separated.createReader(), plans)),
                                             sides),

@@ -1,5 +1,8 @@
 package com.sonmar.execution;
 
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.execution.fragment.RowRestriction;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -66,6 +69,19 @@ record DerivedQuery(
 
         @Nullable
         RetractableTable table;
+    }
+
+    /**
+     * Returns whether the driver may have groups that only the first filters of {@code plan} hide. The moving conditions are evaluated
+     * on all groups, and a join's side is read for all of them.
+     */
+    static boolean canReadHiddenGroups(DerivedPlan plan, EvaluationContext context) {
+        MovingTimes times = new MovingTimes(context.nowMicros(), -1);
+        return plan.steps().stream().allMatch(step -> step.side() == null)
+                && Stream.concat(plan.steps().stream().map(DerivedPlan.Step::predicate), plan.outputs().stream())
+                        .noneMatch(expression -> Expressions.anyMatch(
+                                expression,
+                                node -> ComparisonOperator.find(node) != null && times.isMoving(node) && !RowRestriction.isLeakproof(node)));
     }
 
     /** Returns the keys and the results of the plan's groups, or at least of those within {@code limit}. */

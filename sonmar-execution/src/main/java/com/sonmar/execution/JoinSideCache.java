@@ -78,7 +78,7 @@ public final class JoinSideCache {
 
     private static List<Expression> listExpressions(Pipeline side) {
         List<Expression> expressions = new ArrayList<>(side.outputs());
-        expressions.addAll(Transforms.mapList(side.steps(), Pipeline.Step::predicate));
+        expressions.addAll(Transforms.mapList(side.listRestrictedSteps(), Pipeline.Step::predicate));
         expressions.addAll(Transforms.mapList(side.order(), OrderKey::value));
         return expressions;
     }

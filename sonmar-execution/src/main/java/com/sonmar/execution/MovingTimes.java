@@ -20,12 +20,7 @@ record MovingTimes(long nowMicros, int timeColumn) {
     private static final long MAX_LITERAL_SKEW_MICROS = Dates.MICROS_PER_MINUTE;
 
     static MovingTimes forTable(Pipeline branch, EvaluationContext context) {
-        Source.Table source = (Source.Table) branch.source();
-        return new MovingTimes(
-                context.nowMicros(),
-                source.table().timeColumn() instanceof Integer column
-                        ? source.columns().indexOf(column)
-                        : -1);
+        return new MovingTimes(context.nowMicros(), ((Source.Table) branch.source()).findTimeColumn());
     }
 
     /** Returns whether {@code expression} has such a time outside the time conditions. */

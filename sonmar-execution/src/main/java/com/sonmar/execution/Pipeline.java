@@ -1,5 +1,7 @@
 package com.sonmar.execution;
 
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
@@ -51,7 +53,7 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
             order.add(new OrderKey(toReference.apply(timeColumn), true, false));
         }
         order.add(OrderKey.createAscending(toReference.apply(HiddenColumn.ROW_IDENTITY.getIndex())));
-        return new Pipeline(new Source.Table(scan.table(), columns), List.of(), outputs, order);
+        return new Pipeline(new Source.Table(scan.table(), columns, RowRestriction.NONE, false), List.of(), outputs, order);
     }
 
     /** Returns the rows of {@code source}, in its order. */
@@ -103,9 +105,41 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
                 : new Pipeline(source, Lists.concatenate(steps, List.of(step)), outputs, order);
     }
 
+    /** Makes the filters of a scan, which has no other steps, a part of its source. {@code identity} is that of their barrier. */
+    Pipeline restrictSource(List<Expression> identity) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(Expressions.and(Transforms.mapList(steps, Step::predicate)));
+        return new Pipeline(((Source.Table) source).addRestriction(conjuncts, identity), List.of(), outputs, order);
+    }
+
+    RowRestriction getRestriction() {
+        return source instanceof Source.Table table ? table.restriction() : RowRestriction.NONE;
+    }
+
+    /** Returns false if computing {@code output} could reveal a hidden row, by an error or by the size of a join. */
+    boolean canCompute(FragmentOutput output) {
+        return !(source instanceof Source.Table table && table.hasHiddenRows())
+                || (Iterables.all(steps, FilterStep.class::isInstance)
+                        && output instanceof FragmentOutput.PartialAggregate aggregation
+                        && Iterables.all(Iterables.concat(getConjuncts(), aggregation.listExpressions()), RowRestriction::isLeakproof));
+    }
+
+    /** Returns the steps as they run, with the restriction at the start of the first filter. */
+    List<Step> listRestrictedSteps() {
+        List<Expression> conjuncts = getRestriction().listMarkedConjuncts();
+        if (conjuncts.isEmpty()) {
+            return steps;
+        }
+        List<Step> restricted = new ArrayList<>(steps);
+        if (!steps.isEmpty() && steps.getFirst() instanceof FilterStep) {
+            conjuncts = Lists.concatenate(conjuncts, Expressions.splitConjuncts(restricted.removeFirst().predicate()));
+        }
+        restricted.addFirst(new FilterStep(Expressions.and(conjuncts)));
+        return restricted;
+    }
+
     /** Returns the conjuncts that are true for every output row. */
     List<Expression> getConjuncts() {
-        List<Expression> conjuncts = new ArrayList<>();
+        List<Expression> conjuncts = new ArrayList<>(getRestriction().conjuncts());
         for (Step step : steps) {
             if (!(step instanceof JoinStep join) || join.requiresMatch()) {
                 conjuncts.addAll(Expressions.splitConjuncts(step.predicate()));

@@ -326,7 +326,7 @@ final class PipelineRunner {
         Pipeline branch = relation.branches().getFirst();
         if (relation.branches().size() > 1
                 || !(branch.source() instanceof Source.Table)
-                || branch.steps().isEmpty()
+                || branch.listRestrictedSteps().isEmpty()
                 || branch.steps().stream()
                         .anyMatch(step -> step instanceof Pipeline.JoinStep join
                                 && (join.joinType().outputsPairs()

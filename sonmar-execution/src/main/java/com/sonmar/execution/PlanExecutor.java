@@ -146,6 +146,10 @@ public final class PlanExecutor {
                 throw new IllegalArgumentException("no recursion has the ID " + table.id());
             case PlanNode.Evaluated evaluated -> (PipelineRelation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
+            case PlanNode.Barrier barrier
+            when PlanNode.Barrier.isFilteredScan(barrier) ->
+                executeNode(barrier.input()).mapBranches(branch -> branch.restrictSource(barrier.identity()));
+            case PlanNode.Barrier barrier -> subplans.bufferRows(barrier.input());
             case PlanNode.UnionAll union -> PipelineRelation.concatenate(executeInputs(union.inputs(), order));
             case PlanNode.Explain explain ->
                 executeNode(new PlanExplainer(fragmentRunner, context)

@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -19,8 +20,9 @@ import java.util.function.UnaryOperator;
  * @param sourceColumns the source's columns that the first stage takes
  */
 record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentOutput output) {
-    /** The expressions of {@code output} read the pipeline's columns. */
+    /** The expressions of {@code output} read the pipeline's columns. Every fragment is created here, so none lacks its restriction. */
     static PrunedPipeline create(Pipeline pipeline, FragmentOutput output) {
+        checkArgument(pipeline.canCompute(output), "the fragment would evaluate an expression on hidden rows");
         BitSet liveColumns = new BitSet();
         rewriteOutput(output, expression -> {
             liveColumns.or(Expressions.getReferencedColumns(expression));
@@ -28,7 +30,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
         });
         FragmentOutput prunedOutput = rewriteOutput(output, new ColumnMapping(liveColumns)::mapExpression);
         List<Stage> stages = new ArrayList<>();
-        for (Pipeline.Step step : pipeline.steps().reversed()) {
+        for (Pipeline.Step step : pipeline.listRestrictedSteps().reversed()) {
             List<Integer> columnsAfter = new ColumnMapping(liveColumns).getColumns();
             liveColumns.or(Expressions.getReferencedColumns(step.predicate()));
             ColumnMapping mapping = new ColumnMapping(liveColumns);

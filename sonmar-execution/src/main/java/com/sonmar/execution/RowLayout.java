@@ -84,10 +84,9 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
     }
 
     static boolean isNewestFirst(Pipeline branch, SortKey key, Expression value) {
-        return branch.source() instanceof Source.Table(TableDefinition table, List<Integer> columns)
+        return branch.source() instanceof Source.Table source
                 && value instanceof Expression.ColumnReference(int index, var _)
-                && index < columns.size()
-                && columns.get(index).equals(table.timeColumn())
+                && index == source.findTimeColumn()
                 && key.descending();
     }
 }

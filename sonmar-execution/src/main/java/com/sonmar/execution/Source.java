@@ -1,5 +1,8 @@
 package com.sonmar.execution;
 
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.TableDefinition;
@@ -14,8 +17,35 @@ import java.util.function.Supplier;
 sealed interface Source {
     int getColumnCount();
 
-    /** A scan, which runs on workers. */
-    record Table(TableDefinition table, List<Integer> columns) implements Source {
+    /**
+     * A scan, which runs on workers. Its {@code restriction} is no step of a pipeline, so a rewrite of the steps cannot displace it.
+     *
+     * @param hasHiddenRows whether {@link #deferConjuncts} has weakened {@code restriction}
+     */
+    record Table(TableDefinition table, List<Integer> columns, RowRestriction restriction, boolean hasHiddenRows) implements Source {
+        /** Returns the index of the time column among {@code columns}, or -1. */
+        int findTimeColumn() {
+            return table.timeColumn() instanceof Integer column ? columns.indexOf(column) : -1;
+        }
+
+        /** Appends {@code conjuncts}, those of a barrier with {@code identity}, to the restriction. */
+        Table addRestriction(List<Expression> conjuncts, List<Expression> identity) {
+            boolean readsTime = findTimeColumn() >= 0 && ColumnMapping.findColumns(conjuncts).get(findTimeColumn());
+            return new Table(
+                    table,
+                    columns,
+                    new RowRestriction(
+                            Lists.concatenate(restriction.conjuncts(), conjuncts),
+                            Lists.concatenate(restriction.timeIdentity(), readsTime ? identity : List.of())),
+                    hasHiddenRows);
+        }
+
+        /** Leaves {@code deferred} conjuncts of the restriction to the caller. Only leakproof fragments can read the result. */
+        Table deferConjuncts(List<Expression> deferred) {
+            List<Expression> kept = restriction.conjuncts().stream().filter(conjunct -> !deferred.contains(conjunct)).toList();
+            return new Table(table, columns, new RowRestriction(kept, restriction.timeIdentity()), hasHiddenRows || !deferred.isEmpty());
+        }
+
         @Override
         public int getColumnCount() {
             return columns.size();

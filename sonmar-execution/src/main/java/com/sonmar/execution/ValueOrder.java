@@ -41,6 +41,7 @@ final class ValueOrder {
     static boolean isTableRows(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Scan _ -> true;
+            case PlanNode.Barrier _ -> PlanNode.Barrier.isFilteredScan(plan);
             case PlanNode.Filter filter -> isTableRows(filter.input());
             case PlanNode.Project project -> isTableRows(project.input());
             case PlanNode.Join join ->

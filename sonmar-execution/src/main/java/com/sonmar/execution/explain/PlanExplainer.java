@@ -1,5 +1,6 @@
 package com.sonmar.execution.explain;
 
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
@@ -20,11 +21,11 @@ public record PlanExplainer(FragmentRunner runner, EvaluationContext context) {
     /** {@code executor} runs the explained plan with the given runner. */
     public PlanNode explainPlan(PlanNode.Explain node, Function<FragmentRunner, BatchStream> executor) {
         List<String> lines = new ArrayList<>(List.of("Cut: " + context.cutToken()));
-        lines.addAll(
-                new PlanFormatter(context, (scan, predicate) -> node.analyzes() ? null : summarizeScan(scan, predicate))
+        boolean hidesCounts = Plans.hidesRows(node);
+        lines.addAll(new PlanFormatter(context, (scan, predicate) -> node.analyzes() || hidesCounts ? null : summarizeScan(scan, predicate))
                         .formatPlan(node.input()));
         if (node.analyzes()) {
-            StageRecorder recorder = new StageRecorder(runner);
+            StageRecorder recorder = new StageRecorder(runner, hidesCounts);
             LongAdder rowCount = new LongAdder();
             executor.apply(recorder).forEach(batch -> rowCount.add(batch.rowCount()));
             lines.addAll(recorder.formatStages(rowCount.sum()));

@@ -30,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 /** Runs fragments, and records one stage of EXPLAIN ANALYZE for each. */
 public final class StageRecorder implements FragmentRunner {
     private final FragmentRunner runner;
+    private final boolean hidesCounts;
     private final long startNanos = System.nanoTime();
     private final Queue<RecordedStream> stages = new ConcurrentLinkedQueue<>();
 
-    public StageRecorder(FragmentRunner runner) {
+    /** With {@code hidesCounts}, the stages have no counts of rows or files. */
+    public StageRecorder(FragmentRunner runner, boolean hidesCounts) {
         this.runner = runner;
+        this.hidesCounts = hidesCounts;
     }
 
     @Override
@@ -108,7 +111,9 @@ public final class StageRecorder implements FragmentRunner {
             WorkerTask fragment = stage.fragment;
             lines.add("Stage " + ++number + ": " + describeFragment(fragment)
                     + (stage.isExchanged ? ", partition by hash" : ""));
-            if (stage.output.cacheUse().kind() == CacheUse.Kind.SUMMARY) {
+            if (hidesCounts) {
+                lines.add("  Rows: not shown behind a barrier");
+            } else if (stage.output.cacheUse().kind() == CacheUse.Kind.SUMMARY) {
                 lines.add("  Archive: %d rows read, cells included. Tail: %d rows read"
                         .formatted(
                                 stage.output.readCounts().archiveRowCount(),
@@ -118,10 +123,9 @@ public final class StageRecorder implements FragmentRunner {
             } else if (fragment instanceof Fragment scan) {
                 lines.add("  " + summarizeScan(scan.table(), scan.bounds()).formatReads(stage.output.readCounts()));
             }
-            lines.add("  Cache: %s. Output: %d rows. Start: %s. Time: %s"
+            lines.add("  Cache: %s.%s Start: %s. Time: %s"
                     .formatted(
-                            stage.output.cacheUse().format(),
-                            stage.rowCount,
+                            stage.output.cacheUse().format(), hidesCounts ? "" : " Output: " + stage.rowCount + " rows.",
                             formatMillis(stage.firstNanos - startNanos),
                             formatMillis(stage.lastNanos - stage.firstNanos)));
         }
@@ -129,7 +133,7 @@ public final class StageRecorder implements FragmentRunner {
         return lines;
     }
 
-    private static String describeFragment(WorkerTask fragment) {
+    private String describeFragment(WorkerTask fragment) {
         StringJoiner steps = new StringJoiner(", ")
                 .add(
                         switch (fragment) {
@@ -144,8 +148,7 @@ public final class StageRecorder implements FragmentRunner {
         for (Stage stage : fragment.stages()) {
             steps.add(
                     stage instanceof Stage.Join join
-                            ? join.joinType().name().toLowerCase(Locale.ROOT) + " join to "
-                                    + join.build().rowCount() + " rows"
+                            ? join.joinType().name().toLowerCase(Locale.ROOT) + " join" + (hidesCounts ? "" : " to " + join.build().rowCount() + " rows")
                             : "filter");
         }
         return steps.add(

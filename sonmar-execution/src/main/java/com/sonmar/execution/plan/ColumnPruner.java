@@ -65,7 +65,7 @@ public final class ColumnPruner {
                 yield new Pruned(
                         new PlanNode.Sort(input.plan(), input.columns().mapSortKeys(sort.keys())), input.columns());
             }
-            case PlanNode.Limit _, PlanNode.UnionAll _ ->
+            case PlanNode.Limit _, PlanNode.Barrier _, PlanNode.UnionAll _ ->
                 new Pruned(Plans.rewriteInputs(plan, input -> selectColumns(input, required)), required);
             case PlanNode.Aggregate aggregate -> pruneAggregate(aggregate, required);
             case PlanNode.Join join -> pruneJoin(join, required);

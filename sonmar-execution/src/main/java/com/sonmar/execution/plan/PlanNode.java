@@ -90,6 +90,26 @@ public sealed interface PlanNode {
         }
     }
 
+    /**
+     * The rows of {@code input}, which hides others: by a row policy, or as a {@code security_barrier} view. No rewrite moves an
+     * expression across it, and a query that has one reports no row counts. See journal/security-barriers.md.
+     *
+     * @param identity constants that are equal only for barriers that admit the same rows at the same moment
+     */
+    record Barrier(PlanNode input, List<Expression> identity) implements PlanNode {
+        /** Returns whether {@code plan} only filters and computes the rows of a scan. A barrier above any other plan buffers its rows. */
+        public static boolean isFilteredScan(PlanNode plan) {
+            return plan instanceof Scan
+                    || ((plan instanceof Filter || plan instanceof Project || plan instanceof Barrier)
+                            && isFilteredScan(Plans.getInputs(plan).getFirst()));
+        }
+
+        @Override
+        public List<DataType> getOutputTypes() {
+            return input.getOutputTypes();
+        }
+    }
+
     /** The inputs, which have equal types, one after another. */
     record UnionAll(List<PlanNode> inputs) implements PlanNode {
         @Override

@@ -53,6 +53,7 @@ public final class Plans {
             case PlanNode.Join node -> List.of(node.left(), node.right());
             case PlanNode.Sort node -> List.of(node.input());
             case PlanNode.Limit node -> List.of(node.input());
+            case PlanNode.Barrier node -> List.of(node.input());
             case PlanNode.UnionAll node -> node.inputs();
         };
     }
@@ -60,6 +61,11 @@ public final class Plans {
     /** Returns whether any node of {@code plan} satisfies {@code predicate}. */
     public static boolean containsNode(PlanNode plan, Predicate<PlanNode> predicate) {
         return predicate.test(plan) || Iterables.any(getInputs(plan), input -> containsNode(input, predicate));
+    }
+
+    /** Returns whether {@code plan} reads rows that its user may not see, so that its row counts are secret too. */
+    public static boolean hidesRows(PlanNode plan) {
+        return containsNode(plan, PlanNode.Barrier.class::isInstance);
     }
 
     /** Returns the table of each scan in {@code plan}, with those of a node's first input first. */
@@ -167,6 +173,7 @@ public final class Plans {
             case PlanNode.Limit node ->
                 new PlanNode.Limit(
                         inputRewriter.apply(node.input()), rewriter.apply(node.count()), rewriter.apply(node.offset()));
+            case PlanNode.Barrier node -> new PlanNode.Barrier(inputRewriter.apply(node.input()), rewriteAll(node.identity(), rewriter));
             case PlanNode.UnionAll node -> new PlanNode.UnionAll(Transforms.mapList(node.inputs(), inputRewriter));
         };
     }

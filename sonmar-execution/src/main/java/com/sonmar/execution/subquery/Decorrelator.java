@@ -71,7 +71,7 @@ public final class Decorrelator {
             return new PlanNode.Join(JoinType.INNER, domain, plan, Expressions.TRUE);
         }
         return switch (plan) {
-            case PlanNode.Filter _, PlanNode.UnionAll _, PlanNode.Expansion _ ->
+            case PlanNode.Filter _, PlanNode.Barrier _, PlanNode.UnionAll _, PlanNode.Expansion _ ->
                 Plans.rewriteNode(plan, this::decorrelate, this::mapExpression);
             case PlanNode.Project project ->
                 new PlanNode.Project(decorrelate(project.input()), prependDomain(project.expressions()));

@@ -1,5 +1,6 @@
 package com.sonmar.functions.scalar;
 
+import com.sonmar.common.type.Value;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
@@ -59,6 +60,10 @@ final class SessionFunctions {
                 .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
                 .withTypeRule(types -> new Signature(types, DataType.BIGINT))
                 .implement(site -> (arguments, count) -> LongVector.of(hashArguments(site, 0, arguments, count)));
+        registry.define("end of row restriction")
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .withTypeRule(types -> new Signature(types, DataType.BOOLEAN))
+                .implementBoxed(_ -> Value.ofBoolean(true).object());
         registry.define("pg_sleep")
                 .withParameters(DataType.DOUBLE)
                 .withResult(DataType.TEXT)

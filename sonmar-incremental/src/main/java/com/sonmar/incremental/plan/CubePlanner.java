@@ -1,5 +1,7 @@
 package com.sonmar.incremental.plan;
 
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.fragment.RowRestriction;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -72,15 +74,33 @@ public final class CubePlanner {
     /**
      * Returns null if no cube can answer the fragment exactly.
      *
-     * @param liftedColumns those whose equalities stay out of the cube's filter
+     * @param liftedColumns those whose equalities stay out of the cube's filter, unless that could reveal hidden rows
      */
     public static @Nullable CubePlan planCube(FlatFragment flat, List<Integer> liftedColumns) {
-        return new CubePlanner(flat, liftedColumns, false).createPlan();
+        CubePlan plan = new CubePlanner(flat, liftedColumns, false).createRestrictedPlan();
+        BitSet restrictedColumns = ColumnMapping.findColumns(flat.findRestriction().conjuncts());
+        List<Integer> otherColumns = liftedColumns.stream().filter(column -> !restrictedColumns.get(column)).toList();
+        return plan != null || otherColumns.equals(liftedColumns)
+                ? plan
+                : new CubePlanner(flat, otherColumns, false).createRestrictedPlan();
     }
 
     /** Like {@link #planCube}, for a summary's cells: the cube has no filter, and its dimensions are plain columns. */
     public static @Nullable CubePlan planCells(FlatFragment flat) {
         return new CubePlanner(flat, List.of(), true).createPlan();
+    }
+
+    /** A cube has hidden rows if a part of the restriction is lifted, and also if it limits the time, because slices are computed ahead. */
+    private @Nullable CubePlan createRestrictedPlan() {
+        RowRestriction restriction = flat.findRestriction();
+        boolean hasHiddenRows = restriction.limitsTime() || !restriction.conjuncts().stream().allMatch(this::isCubeFilter);
+        CubePlan plan = createPlan();
+        return plan == null || (hasHiddenRows && !isLeakproof(plan.cube())) ? null : plan;
+    }
+
+    private boolean isLeakproof(CubeDefinition cube) {
+        return new FlatFragment(flat.fragment(), Expressions.splitConjuncts(cube.filter()), List.of(), cube.dimensions(), cube.aggregates())
+                .listExpressions().stream().allMatch(RowRestriction::isLeakproof);
     }
 
     private @Nullable CubePlan createPlan() {

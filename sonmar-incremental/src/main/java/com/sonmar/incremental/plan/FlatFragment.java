@@ -1,5 +1,6 @@
 package com.sonmar.incremental.plan;
 
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.Fragment;
@@ -95,6 +96,10 @@ public record FlatFragment(
                         .toList(),
                 Plans.rewriteAll(groupKeys, rewriter),
                 Plans.rewriteCalls(aggregates, rewriter));
+    }
+
+    RowRestriction findRestriction() {
+        return RowRestriction.find(conjuncts);
     }
 
     List<Expression> listExpressions() {

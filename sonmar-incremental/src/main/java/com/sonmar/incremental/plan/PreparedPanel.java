@@ -147,9 +147,9 @@ public final class PreparedPanel {
         return template;
     }
 
-    /** Returns whether the template compares the time column with nothing but its window's bounds. */
-    public boolean hasOnlyWindowConditions() {
-        return hasFixedStages() && conditions.nested().isEmpty();
+    /** Returns whether a predicted window gives a valid plan: it is the only comparison of the time column, and can admit no hidden row. */
+    public boolean allowsPredictedWindows() {
+        return hasFixedStages() && conditions.nested().isEmpty() && !body.findRestriction().limitsTime();
     }
 
     /** Returns whether the template's filters have no time comparison that a delta may omit for some windows. */

@@ -47,7 +47,7 @@ final class RefreshForecast {
         ViewPlan predictPlan(long elapsedNanos) {
             long[] bounds = plan.conditions().times().boundaries().clone();
             if (!plan.panel().getTemplate().hasWindow()
-                    || !plan.panel().hasOnlyWindowConditions()
+                    || !plan.panel().allowsPredictedWindows()
                     || !TimeColumn.hasMicroseconds(plan.getTable())
                     || bounds.length != 2
                     || previousTimes.getRangeCount() != 1) {

@@ -176,6 +176,11 @@ public final class Relation {
         return derive(new PlanNode.Limit(plan, count, offset));
     }
 
+    /** Keeps the expressions of later operators from the rows that this relation removes. */
+    public Relation protectRows() {
+        return derive(Barriers.protectRows(plan));
+    }
+
     /** Returns the optimized plan. */
     public PlanNode toPlan() {
         PlanNode comparable = Plans.rewriteExpressions(

@@ -29,6 +29,7 @@ final class NumericScales {
             case PlanNode.Filter filter -> deriveScales(filter.input());
             case PlanNode.Sort sort -> deriveScales(sort.input());
             case PlanNode.Limit limit -> deriveScales(limit.input());
+            case PlanNode.Barrier barrier -> deriveScales(barrier.input());
             case PlanNode.Project project -> deriveAll(project.expressions(), deriveScales(project.input()));
             case PlanNode.Values values
             when !values.rows().isEmpty() -> mergeScales(values.rows().stream().map(row -> deriveAll(row, List.of())));

@@ -33,7 +33,7 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
             }
             rows = scan.filter(
                     new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index)))
-                            .bindPolicies(policies, access.hasToken()));
+                            .bindPolicies(policies, access.hasToken())).protectRows();
         }
         return denyColumns(
                 rows,
@@ -45,14 +45,7 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
         if (access.columnIds() == null && !access.isBarrier()) {
             return query;
         }
-        Relation rows = query.toRelation();
-        // Other operators keep their filters before those of the enclosing query.
-        if (access.isBarrier()
-                && Plans.containsNode(
-                        rows.getUnoptimizedPlan(),
-                        node -> node instanceof PlanNode.Join || node instanceof PlanNode.Apply)) {
-            rows = rows.limit(QueryBinder.NO_LIMIT, QueryBinder.NO_LIMIT);
-        }
+        Relation rows = access.isBarrier() ? query.toRelation().protectRows() : query.toRelation();
         return BoundQuery.of(denyColumns(rows, "view " + view.name(), view.columns()::get), query.names());
     }
 
