@@ -30,7 +30,7 @@ It was wrong: the executor pushes predicates again, reorders semi joins and aggr
 | Option for `store_id IN (SELECT ...)` | Outcome |
 | --- | --- |
 | A semi join | A condition of the query can move below it. |
-| A semi join under `OFFSET 0` | Safe, but the rows are collected on the gateway, and no panel is incremental. `security_barrier` views with joins use it. |
+| A semi join under `OFFSET 0` | Safe, but the rows are collected on the gateway, and no panel is incremental. `security_barrier` views with joins used it, until [barriers](security-barriers.md) became a plan node. |
 | Evaluate the subquery, and filter by its values | Chosen. The policy is the first conjunct on the scan, and the panel is that of one store. It rules out correlated subqueries. |
 
 ## Old cuts

@@ -1,6 +1,5 @@
 package com.sonmar.coordinator;
 
-import com.sonmar.execution.plan.Plans;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
@@ -19,6 +18,7 @@ import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression.Call;
 import com.sonmar.log.LogClient;

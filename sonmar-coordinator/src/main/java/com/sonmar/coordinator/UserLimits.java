@@ -59,7 +59,8 @@ final class UserLimits {
             scannedBytes += byteCount;
             if (scannedBytes > maxScannedBytes.getLimit(userName)) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
-                        "the query would scan %s bytes of the archive, but user \"%s\" may scan %d (%s); narrow its time range or select fewer columns", hidesCounts ? "more" : scannedBytes,
+                        "the query would scan %s bytes of the archive, but user \"%s\" may scan %d (%s); narrow its time range or select fewer columns",
+                        hidesCounts ? "more" : scannedBytes,
                         userName,
                         maxScannedBytes.getLimit(userName),
                         CoordinatorSettings.USER_MAX_SCAN_SIZE.key());

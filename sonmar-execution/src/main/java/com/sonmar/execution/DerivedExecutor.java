@@ -160,9 +160,13 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
             List<Batch> constants,
             FragmentOutput.PartialAggregate aggregation) {
         MovingTimes times = MovingTimes.forTable(branch, runner.getContext());
-        List<Expression> deferredRestriction = branch.getRestriction().conjuncts().stream().filter(times::isMoving).toList();
-        List<DerivedPlan.Step> deferredSteps = new ArrayList<>(Transforms.mapList(deferredRestriction, DerivedPlan.Step::createFilter));
-        Pipeline viewBranch = new Pipeline(((Source.Table) branch.source()).deferConjuncts(deferredRestriction), List.of(), List.of(), List.of());
+        List<Expression> deferredRestriction = branch.getRestriction().conjuncts().stream()
+                .filter(times::isMoving)
+                .toList();
+        List<DerivedPlan.Step> deferredSteps =
+                new ArrayList<>(Transforms.mapList(deferredRestriction, DerivedPlan.Step::createFilter));
+        Pipeline viewBranch = new Pipeline(
+                ((Source.Table) branch.source()).deferConjuncts(deferredRestriction), List.of(), List.of(), List.of());
         for (Pipeline.Step step : branch.steps()) {
             if (step instanceof Pipeline.FilterStep(Expression predicate)) {
                 List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
@@ -201,7 +205,8 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
             DerivedPlan plan = separated.createPlan();
             if (output.groupKeys().isEmpty()
                     || !rows.canCompute(output)
-                    || !(deferredRestriction.isEmpty() || DerivedQuery.canReadHiddenGroups(plan, runner.getContext()))) {
+                    || !(deferredRestriction.isEmpty()
+                            || DerivedQuery.canReadHiddenGroups(plan, runner.getContext()))) {
                 return Optional.empty();
             }
             return runner.refreshMirror(rows, output)

@@ -1,8 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.functions.expression.EvaluationContext;
-import com.sonmar.execution.fragment.RowRestriction;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -19,10 +16,12 @@ import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.aggregate.ValueSummary;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.ComparisonOperator;
@@ -33,6 +32,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,9 @@ record DerivedQuery(
                 && Stream.concat(plan.steps().stream().map(DerivedPlan.Step::predicate), plan.outputs().stream())
                         .noneMatch(expression -> Expressions.anyMatch(
                                 expression,
-                                node -> ComparisonOperator.find(node) != null && times.isMoving(node) && !RowRestriction.isLeakproof(node)));
+                                node -> ComparisonOperator.find(node) != null
+                                        && times.isMoving(node)
+                                        && !RowRestriction.isLeakproof(node)));
     }
 
     /** Returns the keys and the results of the plan's groups, or at least of those within {@code limit}. */

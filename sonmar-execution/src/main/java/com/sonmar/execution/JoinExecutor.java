@@ -162,7 +162,8 @@ final class JoinExecutor {
                 && !keys.isEmpty()
                 && keys.getFirst().type().getRepresentation() == Representation.LONG
                 && side.branches().stream()
-                        .anyMatch(branch -> !branch.listRestrictedSteps().isEmpty() || branch.source() instanceof Source.Exchange);
+                        .anyMatch(branch ->
+                                !branch.listRestrictedSteps().isEmpty() || branch.source() instanceof Source.Exchange);
         return runner.shuffleBranches(
                 side,
                 branch -> new FragmentOutput.Rows(Plans.rewriteAll(

@@ -1,13 +1,13 @@
 package com.sonmar.execution;
 
-import com.sonmar.execution.fragment.FragmentOutput;
-import com.sonmar.execution.fragment.RowRestriction;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
@@ -53,7 +53,8 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
             order.add(new OrderKey(toReference.apply(timeColumn), true, false));
         }
         order.add(OrderKey.createAscending(toReference.apply(HiddenColumn.ROW_IDENTITY.getIndex())));
-        return new Pipeline(new Source.Table(scan.table(), columns, RowRestriction.NONE, false), List.of(), outputs, order);
+        return new Pipeline(
+                new Source.Table(scan.table(), columns, RowRestriction.NONE, false), List.of(), outputs, order);
     }
 
     /** Returns the rows of {@code source}, in its order. */
@@ -107,7 +108,8 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Makes the filters of a scan, which has no other steps, a part of its source. {@code identity} is that of their barrier. */
     Pipeline restrictSource(List<Expression> identity) {
-        List<Expression> conjuncts = Expressions.splitConjuncts(Expressions.and(Transforms.mapList(steps, Step::predicate)));
+        List<Expression> conjuncts =
+                Expressions.splitConjuncts(Expressions.and(Transforms.mapList(steps, Step::predicate)));
         return new Pipeline(((Source.Table) source).addRestriction(conjuncts, identity), List.of(), outputs, order);
     }
 
@@ -120,7 +122,9 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
         return !(source instanceof Source.Table table && table.hasHiddenRows())
                 || (Iterables.all(steps, FilterStep.class::isInstance)
                         && output instanceof FragmentOutput.PartialAggregate aggregation
-                        && Iterables.all(Iterables.concat(getConjuncts(), aggregation.listExpressions()), RowRestriction::isLeakproof));
+                        && Iterables.all(
+                                Iterables.concat(getConjuncts(), aggregation.listExpressions()),
+                                RowRestriction::isLeakproof));
     }
 
     /** Returns the steps as they run, with the restriction at the start of the first filter. */
@@ -131,7 +135,9 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
         }
         List<Step> restricted = new ArrayList<>(steps);
         if (!steps.isEmpty() && steps.getFirst() instanceof FilterStep) {
-            conjuncts = Lists.concatenate(conjuncts, Expressions.splitConjuncts(restricted.removeFirst().predicate()));
+            conjuncts = Lists.concatenate(
+                    conjuncts,
+                    Expressions.splitConjuncts(restricted.removeFirst().predicate()));
         }
         restricted.addFirst(new FilterStep(Expressions.and(conjuncts)));
         return restricted;

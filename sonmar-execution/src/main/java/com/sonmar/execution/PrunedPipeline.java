@@ -1,6 +1,7 @@
 package com.sonmar.execution;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.fragment.FragmentOutput;

@@ -1,7 +1,6 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.ColumnMapping;

@@ -1,13 +1,13 @@
 package com.sonmar.execution;
 
-import com.sonmar.functions.expression.Expression;
-import com.sonmar.execution.plan.ColumnMapping;
-import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.fragment.RowRestriction;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.functions.expression.Expression;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,7 +22,8 @@ sealed interface Source {
      *
      * @param hasHiddenRows whether {@link #deferConjuncts} has weakened {@code restriction}
      */
-    record Table(TableDefinition table, List<Integer> columns, RowRestriction restriction, boolean hasHiddenRows) implements Source {
+    record Table(TableDefinition table, List<Integer> columns, RowRestriction restriction, boolean hasHiddenRows)
+            implements Source {
         /** Returns the index of the time column among {@code columns}, or -1. */
         int findTimeColumn() {
             return table.timeColumn() instanceof Integer column ? columns.indexOf(column) : -1;
@@ -30,7 +31,8 @@ sealed interface Source {
 
         /** Appends {@code conjuncts}, those of a barrier with {@code identity}, to the restriction. */
         Table addRestriction(List<Expression> conjuncts, List<Expression> identity) {
-            boolean readsTime = findTimeColumn() >= 0 && ColumnMapping.findColumns(conjuncts).get(findTimeColumn());
+            boolean readsTime = findTimeColumn() >= 0
+                    && ColumnMapping.findColumns(conjuncts).get(findTimeColumn());
             return new Table(
                     table,
                     columns,
@@ -42,8 +44,14 @@ sealed interface Source {
 
         /** Leaves {@code deferred} conjuncts of the restriction to the caller. Only leakproof fragments can read the result. */
         Table deferConjuncts(List<Expression> deferred) {
-            List<Expression> kept = restriction.conjuncts().stream().filter(conjunct -> !deferred.contains(conjunct)).toList();
-            return new Table(table, columns, new RowRestriction(kept, restriction.timeIdentity()), hasHiddenRows || !deferred.isEmpty());
+            List<Expression> kept = restriction.conjuncts().stream()
+                    .filter(conjunct -> !deferred.contains(conjunct))
+                    .toList();
+            return new Table(
+                    table,
+                    columns,
+                    new RowRestriction(kept, restriction.timeIdentity()),
+                    hasHiddenRows || !deferred.isEmpty());
         }
 
         @Override

@@ -1,12 +1,12 @@
 package com.sonmar.execution.explain;
 
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -22,8 +22,10 @@ public record PlanExplainer(FragmentRunner runner, EvaluationContext context) {
     public PlanNode explainPlan(PlanNode.Explain node, Function<FragmentRunner, BatchStream> executor) {
         List<String> lines = new ArrayList<>(List.of("Cut: " + context.cutToken()));
         boolean hidesCounts = Plans.hidesRows(node);
-        lines.addAll(new PlanFormatter(context, (scan, predicate) -> node.analyzes() || hidesCounts ? null : summarizeScan(scan, predicate))
-                        .formatPlan(node.input()));
+        lines.addAll(new PlanFormatter(
+                        context,
+                        (scan, predicate) -> node.analyzes() || hidesCounts ? null : summarizeScan(scan, predicate))
+                .formatPlan(node.input()));
         if (node.analyzes()) {
             StageRecorder recorder = new StageRecorder(runner, hidesCounts);
             LongAdder rowCount = new LongAdder();

@@ -125,7 +125,8 @@ public final class StageRecorder implements FragmentRunner {
             }
             lines.add("  Cache: %s.%s Start: %s. Time: %s"
                     .formatted(
-                            stage.output.cacheUse().format(), hidesCounts ? "" : " Output: " + stage.rowCount + " rows.",
+                            stage.output.cacheUse().format(),
+                            hidesCounts ? "" : " Output: " + stage.rowCount + " rows.",
                             formatMillis(stage.firstNanos - startNanos),
                             formatMillis(stage.lastNanos - stage.firstNanos)));
         }
@@ -148,7 +149,8 @@ public final class StageRecorder implements FragmentRunner {
         for (Stage stage : fragment.stages()) {
             steps.add(
                     stage instanceof Stage.Join join
-                            ? join.joinType().name().toLowerCase(Locale.ROOT) + " join" + (hidesCounts ? "" : " to " + join.build().rowCount() + " rows")
+                            ? join.joinType().name().toLowerCase(Locale.ROOT) + " join"
+                                    + (hidesCounts ? "" : " to " + join.build().rowCount() + " rows")
                             : "filter");
         }
         return steps.add(

@@ -43,7 +43,8 @@ public record RowRestriction(List<Expression> conjuncts, List<Expression> timeId
     public List<Expression> listMarkedConjuncts() {
         return conjuncts.isEmpty()
                 ? conjuncts
-                : Lists.concatenate(conjuncts, List.of(new Expression.Call(MARKER_FUNCTION, timeIdentity, DataType.BOOLEAN)));
+                : Lists.concatenate(
+                        conjuncts, List.of(new Expression.Call(MARKER_FUNCTION, timeIdentity, DataType.BOOLEAN)));
     }
 
     public boolean limitsTime() {

@@ -173,7 +173,8 @@ public final class Plans {
             case PlanNode.Limit node ->
                 new PlanNode.Limit(
                         inputRewriter.apply(node.input()), rewriter.apply(node.count()), rewriter.apply(node.offset()));
-            case PlanNode.Barrier node -> new PlanNode.Barrier(inputRewriter.apply(node.input()), rewriteAll(node.identity(), rewriter));
+            case PlanNode.Barrier node ->
+                new PlanNode.Barrier(inputRewriter.apply(node.input()), rewriteAll(node.identity(), rewriter));
             case PlanNode.UnionAll node -> new PlanNode.UnionAll(Transforms.mapList(node.inputs(), inputRewriter));
         };
     }

@@ -1,6 +1,5 @@
 package com.sonmar.functions.scalar;
 
-import com.sonmar.common.type.Value;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
@@ -9,6 +8,7 @@ import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.Dates;

@@ -75,6 +75,7 @@ final class SummaryDeclarations {
     private static @Nullable TableDefinition findScannedTable(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Scan scan -> scan.table();
+            case PlanNode.Barrier barrier -> findScannedTable(barrier.input());
             case PlanNode.Filter filter -> findScannedTable(filter.input());
             case PlanNode.Project project -> findScannedTable(project.input());
             default -> null;

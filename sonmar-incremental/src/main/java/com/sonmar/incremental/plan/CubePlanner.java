@@ -1,7 +1,5 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.execution.plan.ColumnMapping;
-import com.sonmar.execution.fragment.RowRestriction;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -13,8 +11,10 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.StoredStates;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
@@ -78,8 +78,11 @@ public final class CubePlanner {
      */
     public static @Nullable CubePlan planCube(FlatFragment flat, List<Integer> liftedColumns) {
         CubePlan plan = new CubePlanner(flat, liftedColumns, false).createRestrictedPlan();
-        BitSet restrictedColumns = ColumnMapping.findColumns(flat.findRestriction().conjuncts());
-        List<Integer> otherColumns = liftedColumns.stream().filter(column -> !restrictedColumns.get(column)).toList();
+        BitSet restrictedColumns =
+                ColumnMapping.findColumns(flat.findRestriction().conjuncts());
+        List<Integer> otherColumns = liftedColumns.stream()
+                .filter(column -> !restrictedColumns.get(column))
+                .toList();
         return plan != null || otherColumns.equals(liftedColumns)
                 ? plan
                 : new CubePlanner(flat, otherColumns, false).createRestrictedPlan();
@@ -93,13 +96,19 @@ public final class CubePlanner {
     /** A cube has hidden rows if a part of the restriction is lifted, and also if it limits the time, because slices are computed ahead. */
     private @Nullable CubePlan createRestrictedPlan() {
         RowRestriction restriction = flat.findRestriction();
-        boolean hasHiddenRows = restriction.limitsTime() || !restriction.conjuncts().stream().allMatch(this::isCubeFilter);
+        boolean hasHiddenRows =
+                restriction.limitsTime() || !restriction.conjuncts().stream().allMatch(this::isCubeFilter);
         CubePlan plan = createPlan();
         return plan == null || (hasHiddenRows && !isLeakproof(plan.cube())) ? null : plan;
     }
 
     private boolean isLeakproof(CubeDefinition cube) {
-        return new FlatFragment(flat.fragment(), Expressions.splitConjuncts(cube.filter()), List.of(), cube.dimensions(), cube.aggregates())
+        return new FlatFragment(
+                        flat.fragment(),
+                        Expressions.splitConjuncts(cube.filter()),
+                        List.of(),
+                        cube.dimensions(),
+                        cube.aggregates())
                 .listExpressions().stream().allMatch(RowRestriction::isLeakproof);
     }
 

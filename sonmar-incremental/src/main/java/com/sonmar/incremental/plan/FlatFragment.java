@@ -1,10 +1,10 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;

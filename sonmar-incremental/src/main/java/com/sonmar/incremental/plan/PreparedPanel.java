@@ -149,7 +149,9 @@ public final class PreparedPanel {
 
     /** Returns whether a predicted window gives a valid plan: it is the only comparison of the time column, and can admit no hidden row. */
     public boolean allowsPredictedWindows() {
-        return hasFixedStages() && conditions.nested().isEmpty() && !body.findRestriction().limitsTime();
+        return hasFixedStages()
+                && conditions.nested().isEmpty()
+                && !body.findRestriction().limitsTime();
     }
 
     /** Returns whether the template's filters have no time comparison that a delta may omit for some windows. */

@@ -25,8 +25,12 @@ final class Barriers {
     /** An operator that is not listed here counts as one that removes rows. */
     private static boolean removesRowsOnlyAtScans(PlanNode plan) {
         return switch (plan) {
-            case PlanNode.Project _, PlanNode.Sort _, PlanNode.Aggregate _, PlanNode.Window _, PlanNode.UnionAll _, PlanNode.Values _ ->
-                Plans.getInputs(plan).stream().allMatch(Barriers::removesRowsOnlyAtScans);
+            case PlanNode.Project _,
+                    PlanNode.Sort _,
+                    PlanNode.Aggregate _,
+                    PlanNode.Window _,
+                    PlanNode.UnionAll _,
+                    PlanNode.Values _ -> Plans.getInputs(plan).stream().allMatch(Barriers::removesRowsOnlyAtScans);
             default -> plan instanceof PlanNode.Barrier || PlanNode.Barrier.isFilteredScan(plan);
         };
     }
@@ -43,7 +47,9 @@ final class Barriers {
     private static List<Expression> createIdentity(PlanNode filteredScan) {
         Hasher hasher = Hashing.sha256().newHasher();
         Set<Expression> parameters = new LinkedHashSet<>();
-        for (PlanNode node = filteredScan; !(node instanceof PlanNode.Scan); node = Plans.getInputs(node).getFirst()) {
+        for (PlanNode node = filteredScan;
+                !(node instanceof PlanNode.Scan);
+                node = Plans.getInputs(node).getFirst()) {
             for (Expression expression : Plans.getExpressions(node)) {
                 hasher.putBytes(WireCodec.encode(expression, Expression.class));
                 addParameters(expression, parameters);

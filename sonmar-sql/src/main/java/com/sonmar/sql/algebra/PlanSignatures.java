@@ -85,7 +85,8 @@ public final class PlanSignatures {
                     yield Plans.rewriteAll(
                             project.expressions(), expression -> describeExpression(expression, columns));
                 }
-                case PlanNode.Sort _, PlanNode.Barrier _ -> describeColumns(Plans.getInputs(plan).getFirst());
+                case PlanNode.Sort _, PlanNode.Barrier _ ->
+                    describeColumns(Plans.getInputs(plan).getFirst());
                 case PlanNode.Filter filter -> addConjuncts(filter.predicate(), describeColumns(filter.input()));
                 case PlanNode.Join join -> describeJoin(join, describeColumns(join.left()));
                 case PlanNode.Aggregate aggregate -> describeAggregate(aggregate, describeColumns(aggregate.input()));

@@ -5,8 +5,6 @@ import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.algebra.DeniedColumns;
 import com.sonmar.sql.algebra.Relation;
@@ -31,9 +29,10 @@ record ReadRestrictions(BindContext context, ReadAccess access) {
                 throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
                         "query would be affected by row-level security policy for table \"%s\"", table.name());
             }
-            rows = scan.filter(
-                    new PolicyBinder(context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index)))
-                            .bindPolicies(policies, access.hasToken())).protectRows();
+            rows = scan.filter(new PolicyBinder(
+                                    context, table, index -> scan.getColumns().get(columnIndexes.indexOf(index)))
+                            .bindPolicies(policies, access.hasToken()))
+                    .protectRows();
         }
         return denyColumns(
                 rows,

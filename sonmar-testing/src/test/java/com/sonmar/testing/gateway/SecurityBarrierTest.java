@@ -1,12 +1,12 @@
 package com.sonmar.testing.gateway;
 
-import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,12 +63,11 @@ class SecurityBarrierTest {
     private static TestCluster cluster;
     private static SqlClient admin;
 
-    
-
     @BeforeAll
     static void createTables() throws SQLException {
         cluster = TestCluster.start(options -> options.setNodeCount(Role.METADATA, 1)
                 .setNodeCount(Role.WORKER, 1)
+                .addJvmOption(Role.WORKER, "-Xmx512m")
                 .putSetting("log.shards", "2"));
         admin = new SqlClient(cluster.openConnection());
         admin.execute("""
@@ -130,8 +129,9 @@ class SecurityBarrierTest {
     @Test
     void summaryHidesRows() throws SQLException {
         createTablePair("summarized_#", 4000, Duration.ofDays(3));
-        executeForPair("CREATE MATERIALIZED VIEW cells_# AS SELECT date_trunc('minute', t), tenant, store, body, divisor, count(*), sum(divisor) AS total"
-                + " FROM summarized_# GROUP BY 1, 2, 3, 4, 5");
+        executeForPair(
+                "CREATE MATERIALIZED VIEW cells_# AS SELECT date_trunc('minute', t), tenant, store, body, divisor, count(*), sum(divisor) AS total"
+                        + " FROM summarized_# GROUP BY 1, 2, 3, 4, 5");
         executeForPair("CALL sonmar.tier('summarized_#')");
         waitUntilNewViewsStartFrom("summarized_#", "6 / divisor > 2", "a summary");
         compareQueries("north", "summarized_#", 1);
@@ -141,7 +141,7 @@ class SecurityBarrierTest {
     @Test
     void cubeHidesRows() throws SQLException {
         // A cube needs a row of history for each 2 KiB of a worker's heap.
-        createTablePair("history_#", 600_000, Duration.ofDays(3));
+        createTablePair("history_#", 300_000, Duration.ofDays(3));
         for (int tenant = 0; tenant < 4; tenant++) {
             executeForPair("SELECT count(*) FROM history_# WHERE tenant = 'other " + tenant + "'");
         }
@@ -160,12 +160,14 @@ class SecurityBarrierTest {
                 INSERT INTO $table VALUES ($start, 'UTF8', now()), ($start - interval '5 s', 'secret', now());
                 ALTER TABLE $table ENABLE ROW LEVEL SECURITY; GRANT SELECT ON $table TO PUBLIC;
                 CREATE POLICY narrow ON $table TO north USING (t >= $start);
-                CREATE POLICY wider ON $table TO viewer USING ($wider)"""
-                .replace("$wider", widerPolicy).replace("$table", name).replace("$start", start));
+                CREATE POLICY wider ON $table TO viewer USING ($wider)""".replace("$wider", widerPolicy).replace("$table", name).replace("$start", start));
         String panel = "SELECT count(*) FROM " + name + " WHERE t >= " + start + " - interval '10 s' AND ";
         try (SqlClient narrow = openClient("north");
                 SqlClient wider = openClient("viewer")) {
-            waitUntilExplained(wider, panel + "length(CASE WHEN expires < now() THEN body ELSE body END) > 0", "a view was refreshed");
+            waitUntilExplained(
+                    wider,
+                    panel + "length(CASE WHEN expires < now() THEN body ELSE body END) > 0",
+                    "a view was refreshed");
             for (int execution = 0; execution < 4; execution++) {
                 assertThat(narrow.queryValue(panel + CONDITIONS.get(5))).isEqualTo("1");
             }
@@ -174,8 +176,9 @@ class SecurityBarrierTest {
 
     /** Each hidden row has the ID of a visible one, and fails every policy. The newest row is {@code age} old. */
     private static void createTablePair(String table, int visibleRowCount, Duration age) throws SQLException {
-        String insert = "INSERT INTO %s SELECT timestamptz '%s' - n * interval '100 ms', n, mod(n, 7), %%s FROM generate_series(1, %%d) n"
-                .formatted(table, START.minus(age));
+        String insert =
+                "INSERT INTO %s SELECT timestamptz '%s' - n * interval '100 ms', n, mod(n, 7), %%s FROM generate_series(1, %%d) n"
+                        .formatted(table, START.minus(age));
         executeForPair("""
                 CREATE TABLE $table (t timestamptz NOT NULL, id int, store int, body text, divisor int, expires timestamptz, tenant text, copies int)
                     WITH (time_column = 't');
@@ -191,7 +194,7 @@ class SecurityBarrierTest {
     }
 
     private static void compareQueries(String user, String relation, int roundCount) throws SQLException {
- Random random = new Random(SEED + (user + relation).hashCode());
+        Random random = new Random(SEED + (user + relation).hashCode());
         try (SqlClient reader = openClient(user)) {
             for (int index = 0; index < roundCount * TEMPLATES.size(); index++) {
                 String query = TEMPLATES
@@ -227,7 +230,8 @@ class SecurityBarrierTest {
     private static void checkStatistics(SqlClient reader, String relation) throws SQLException {
         String totals = "SELECT sum(rows_read), sum(groups_received) FROM sonmar.query_statistics"
                 + " WHERE query LIKE '%FROM " + relation + "%' AND query NOT LIKE '%query_statistics%'";
-        assertThat(reader.queryRows(totals.replace("#", "toxic"))).isEqualTo(reader.queryRows(totals.replace("#", "safe")));
+        assertThat(reader.queryRows(totals.replace("#", "toxic")))
+                .isEqualTo(reader.queryRows(totals.replace("#", "safe")));
     }
 
     /** Requests views of other stores, until one of each table starts from {@code source}. */
@@ -237,9 +241,14 @@ class SecurityBarrierTest {
         try (SqlClient reader = openClient("north")) {
             for (String suffix : SUFFIXES) {
                 await().pollInterval(Duration.ofMillis(1)).atMost(TIMEOUT).until(() -> {
-                    String query = "EXPLAIN ANALYZE SELECT count(*) FROM %s WHERE t < now() - interval '1 day' AND store IN (1, %d) AND %s"
-                            .formatted(table.replace("#", suffix), 10 + storeCount.incrementAndGet(), condition);
-                    return List.of(reader.queryRows(query).toString(), reader.queryRows(query).toString()).stream()
+                    String query =
+                            "EXPLAIN ANALYZE SELECT count(*) FROM %s WHERE t < now() - interval '1 day' AND store IN (1, %d) AND %s"
+                                    .formatted(
+                                            table.replace("#", suffix), 10 + storeCount.incrementAndGet(), condition);
+                    return List.of(
+                                    reader.queryRows(query).toString(),
+                                    reader.queryRows(query).toString())
+                            .stream()
                             .anyMatch(plan -> plan.contains(source) && counts.add(listCounts(plan)));
                 });
             }
@@ -248,7 +257,9 @@ class SecurityBarrierTest {
     }
 
     private static void waitUntilExplained(SqlClient client, String query, String expectedText) {
-        await().atMost(TIMEOUT).until(() -> client.queryRows("EXPLAIN ANALYZE " + query).toString().contains(expectedText));
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        client.queryRows("EXPLAIN ANALYZE " + query).toString().contains(expectedText));
     }
 
     private static List<String> listCounts(String plan) {
