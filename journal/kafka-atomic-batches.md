@@ -35,7 +35,7 @@ The cost is that a paused source finishes such a batch only when it is resumed.
 In one real upgrade, release 0.3.0 was killed with 12 of 16 tasks in a batch, after a log node had been suspended. One table had a bucket key and rejected 1.4M of the 2.4M records, and the other had neither.
 After the upgrade each record was in exactly one table once, and both counts were exact.
 
-Not handled: release 0.3.0 could crash while it completed a batch after a column swap, between the error rows of the second decoding and the rows. Those error rows are then stored twice.
+Release 0.3.0 could crash while it completed a batch after a column swap, between the error rows of the second decoding and the rows. [The error table shows those records](bugs/kafka-error-rows-stored-twice-after-upgrade.md).
 
 ## Cost
 

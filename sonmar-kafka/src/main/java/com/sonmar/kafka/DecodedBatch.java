@@ -70,11 +70,10 @@ record DecodedBatch(
             Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals,
             LongPredicate acceptsBytes) {
         if (!options.isDebezium()) {
-            return decodeSlice(records, layout, null, toJson, refusals, acceptsBytes);
+            return decodeSlice(records, layout, options, toJson, refusals, acceptsBytes);
         }
         List<DecodedBatch> slices = RowChange.splitRecords(records).parallelStream()
-                .map(slice ->
-                        decodeSlice(slice, layout, new DebeziumEvents(layout.table()), toJson, refusals, acceptsBytes))
+                .map(slice -> decodeSlice(slice, layout, options, toJson, refusals, acceptsBytes))
                 .toList();
         return new DecodedBatch(
                 slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
@@ -87,16 +86,23 @@ record DecodedBatch(
     private static DecodedBatch decodeSlice(
             List<ConsumerRecord<byte[], byte[]>> records,
             BatchLayout layout,
-            @Nullable DebeziumEvents events,
+            SourceOptions options,
             UnaryOperator<byte[]> toJson,
             Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals,
             LongPredicate acceptsBytes) {
+        DebeziumEvents events = options.isDebezium() ? new DebeziumEvents(layout.table()) : null;
+        boolean isAvro = options.isAvro();
         ErrorTable errors = new ErrorTable();
         Map<ConsumerRecord<byte[], byte[]>, String> rejections = new HashMap<>();
         JsonDocumentReader.Documents documents = new JsonDocumentReader.Documents() {
             @Override
             public int getCount() {
                 return records.size();
+            }
+
+            @Override
+            public boolean hasImplicitNulls() {
+                return isAvro;
             }
 
             @Override

@@ -8,11 +8,17 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.kafka.client.RecordTruncator;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +42,31 @@ final class ErrorTable {
 
     private final List<VectorBuilder> builders =
             COLUMNS.stream().map(column -> new VectorBuilder(column.type(), 1)).toList();
+
+    /** The record that a row is about, and the time of its rejection. */
+    record Entry(int partition, long offset, long timeMicros) {}
+
+    static List<Entry> readEntries(TaskServices services, long tableId, Predicate<Entry> filter) {
+        List<Entry> entries = new ArrayList<>();
+        try (PinnedCut cut = services.cuts().resolveFreshCut()) {
+            PlanNode scan =
+                    new PlanNode.Scan(cut.getCatalog().getTable(tableId).definition(), List.of(0, 1, TIME_COLUMN));
+            services.queries()
+                    .run(scan, cut, new QueryOptions(null, "UTC", false))
+                    .forEach(rows -> {
+                        for (int row = 0; row < rows.rowCount(); row++) {
+                            if (rows.getColumn(0).getObject(row) instanceof Long partition
+                                    && rows.getColumn(1).getObject(row) instanceof Long offset
+                                    && rows.getColumn(TIME_COLUMN).getObject(row) instanceof Long time) {
+                                Optional.of(new Entry(partition.intValue(), offset, time))
+                                        .filter(filter)
+                                        .ifPresent(entries::add);
+                            }
+                        }
+                    });
+        }
+        return entries;
+    }
 
     static TableDefinition defineTable(long id, String name) {
         return new TableDefinition(id, name, COLUMNS, List.of(), 16, List.of(), TIME_COLUMN);

@@ -13,10 +13,12 @@ import com.sonmar.kafka.debezium.apply.ColumnHistory;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.metadata.RegisterStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,14 +115,15 @@ record MetadataRegisters(TaskId task, TaskServices services) {
                     stored.offsets().keySet(),
                     partition -> pending.startOffsets().getOrDefault(partition, 0L));
             progress.putPositions(TaskProgress.toPositions(startOffsets, stored.leaderEpochs()))
-                    .addCounts(-pending.recordCount(), 0)
-                    .addPartialBatch(inspectBatch(source.getName(), stored, pending));
+                    .addCounts(-pending.recordCount(), 0);
+            addPartialBatch(progress, source.getName(), stored, pending);
         } else {
             progress.putPositions(TaskProgress.toPositions(stored.offsets(), stored.leaderEpochs()));
         }
     }
 
-    private PartialBatch inspectBatch(String streamName, LegacyProgress stored, PendingBatch pending) {
+    private void addPartialBatch(
+            TaskProgress.Builder progress, String streamName, LegacyProgress stored, PendingBatch pending) {
         BatchLayout layout = pending.table() != null
                 ? new BatchLayout(pending.table(), requireNonNull(pending.errorTable()), pending.ignoresUnknownFields())
                 : Optional.ofNullable(stored.layoutName())
@@ -129,12 +132,16 @@ record MetadataRegisters(TaskId task, TaskServices services) {
         Set<Integer> batchShards = findShards(streamName, stored.sequence());
         long sliceLength = SLICE_BYTES / layout.getFixedRowBytes();
         List<PartialBatch.WrittenRange> ranges = new ArrayList<>();
+        AtomicLong lateErrorCount = new AtomicLong(countLateErrors(streamName, stored.sequence()));
         stored.offsets().forEach((partition, endOffset) -> {
             long startOffset = pending.startOffsets().getOrDefault(partition, 0L);
             ranges.add(new PartialBatch.WrittenRange(partition, startOffset, endOffset, batchShards));
             for (long slice = startOffset / sliceLength;
                     stored.formatVersion() < 2 && slice * sliceLength < endOffset;
                     slice++) {
+                if ((slice + 1) * sliceLength > startOffset) {
+                    lateErrorCount.addAndGet(countLateErrors(streamName + "-slices-" + partition, slice + 1));
+                }
                 ranges.add(new PartialBatch.WrittenRange(
                         partition,
                         slice * sliceLength,
@@ -143,13 +150,45 @@ record MetadataRegisters(TaskId task, TaskServices services) {
             }
         });
         ranges.removeIf(range -> range.shards().isEmpty());
-        return new PartialBatch(
+        Set<Integer> allShards =
+                IntStream.range(0, services.log().getShardCount()).boxed().collect(Collectors.toSet());
+        for (ErrorTable.Entry entry : readLastErrors(pending.startOffsets(), stored.offsets(), lateErrorCount.get())) {
+            ranges.add(new PartialBatch.WrittenRange(entry.partition(), entry.offset(), entry.offset() + 1, allShards));
+            progress.addCounts(0, 1);
+        }
+        progress.addPartialBatch(new PartialBatch(
                 stored.offsets(),
                 stored.leaderEpochs(),
                 layout,
                 services.log().getShardCount(),
                 !findShards(streamName + "-errors", stored.sequence()).isEmpty(),
-                ranges);
+                ranges));
+    }
+
+    /** Returns the number of error rows that release 0.3.0 has stored when it decoded the batch again, after a column was replaced. */
+    private long countLateErrors(String streamName, long sequence) {
+        IdempotentPart part = IdempotentPart.ofStream(streamName + "-altered-errors", sequence);
+        return IntStream.range(0, services.log().getShardCount())
+                .mapToLong(shard -> Futures.getResult(services.log().findPartRowCount(shard, part))
+                        .orElse(0L))
+                .sum();
+    }
+
+    /** Returns the last {@code count} rejections within a range. The error table may also have those of an earlier source. */
+    private List<ErrorTable.Entry> readLastErrors(
+            Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets, long count) {
+        if (count == 0) {
+            return List.of();
+        }
+        return ErrorTable.readEntries(
+                        services,
+                        task.source().errorTableId(),
+                        entry -> entry.offset() >= startOffsets.getOrDefault(entry.partition(), 0L)
+                                && entry.offset() < endOffsets.getOrDefault(entry.partition(), 0L))
+                .stream()
+                .sorted(Comparator.comparingLong(ErrorTable.Entry::timeMicros).reversed())
+                .limit(count)
+                .toList();
     }
 
     /** Returns the shards that have applied {@code sequence} of the stream, or a later one. */

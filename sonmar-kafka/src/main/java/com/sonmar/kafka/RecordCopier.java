@@ -184,6 +184,7 @@ final class RecordCopier implements AutoCloseable {
             }
             TaskProgress next = advanceProgress(records)
                     .setUnreadSince(guard.getUnreadSinceMillis())
+                    .setMinRetention(guard.getRetentionMillis())
                     .setSnapshots(selection.snapshots())
                     .setColumns(selection.columns().history())
                     .addCounts(records.size(), batch.getRejectedCount() - remainder.countedRejectionCount())
@@ -221,7 +222,7 @@ final class RecordCopier implements AutoCloseable {
             return;
         }
         if (System.nanoTime() - timeUpdateNanos > IDLE_WRITE_INTERVAL.toNanos()) {
-            next.setUnreadSince(guard.getUnreadSinceMillis());
+            next.setUnreadSince(guard.getUnreadSinceMillis()).setMinRetention(guard.getRetentionMillis());
             timeUpdateNanos = System.nanoTime();
         }
         commitProgress(next);

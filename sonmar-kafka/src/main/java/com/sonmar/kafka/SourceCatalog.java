@@ -6,6 +6,7 @@ import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.SourceOptions;
@@ -171,12 +172,16 @@ public record SourceCatalog(TaskServices services) {
                     "table \"%s\" has a version_column, which Debezium's deletes lack; a Debezium source orders its events itself",
                     tableName);
         }
-        boolean hasErrorTable = catalog.findTable(getErrorTableName(name))
+        TableDefinition errorTable = catalog.findTable(getErrorTableName(name))
                 .map(TableEntry::definition)
                 .filter(table -> !table.isKeyed() && table.columns().equals(ErrorTable.COLUMNS))
-                .isPresent();
-        if (!hasErrorTable) {
+                .orElse(null);
+        if (errorTable == null) {
             catalog.checkNameIsFree(getErrorTableName(name));
+        } else if (!catalog.isSuperuser(catalog.getAccess(errorTable.id()).ownerId())) {
+            throw SqlState.DUPLICATE_TABLE.toException(
+                    "table \"%s\" already exists, and its owner, who is no superuser, would read the rejected records; drop or rename it",
+                    errorTable.name());
         }
     }
 

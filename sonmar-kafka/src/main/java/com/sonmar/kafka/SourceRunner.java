@@ -47,12 +47,10 @@ public final class SourceRunner implements AutoCloseable {
             TaskProgress progress,
             SourceOptions options,
             boolean mayReadTable) {
-        /** The error of a Debezium source can quote a row. */
+        /** An error can quote a row, and the addresses of the source. */
         public @Nullable String getError() {
             String error = progress.error() != null ? progress.error() : progress.stopReason();
-            return error != null && options.isDebezium() && !mayReadTable
-                    ? "the error is shown with the table's READ privilege"
-                    : error;
+            return error != null && !mayReadTable ? "the error is shown with the table's READ privilege" : error;
         }
 
         /** Returns null while the source is paused, or the brokers have not reported it. */

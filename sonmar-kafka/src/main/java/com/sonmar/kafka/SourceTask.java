@@ -94,7 +94,7 @@ final class SourceTask implements Runnable {
                 MIN_BATCH_BYTES,
                 DecodedBatch.MAX_BATCH_BYTES);
         ClientFactory.callWithClients(options, services.secrets(), clients -> {
-            TaskReaders.runWithReaders(id, clients, maxBatchBytes, progress.unreadSinceMillis(), readers -> {
+            TaskReaders.runWithReaders(id, clients, maxBatchBytes, progress, readers -> {
                 try {
                     copyRecords(progress, readers);
                 } catch (DebeziumStage.AmbiguousSnapshotException e) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpochs the Kafka leader epoch at each of {@code offsets}, with which a broker detects a truncated log
  * @param lag the number of offsets after {@code offsets}; null until the brokers have reported it
  * @param unreadSinceMillis the time from which Kafka must retain tombstones for the task; null if it needs none yet
+ * @param minRetentionMillis the lowest {@code delete.retention.ms} that the task has seen since that time; null if it has seen none
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
  * @param sourceTable null until a Debezium source has been checked
@@ -38,6 +39,7 @@ public record TaskProgress(
         @Nullable Long lag,
         @Nullable String error,
         @Nullable Long unreadSinceMillis,
+        @Nullable Long minRetentionMillis,
         @Nullable String stopReason,
         boolean needsStaleRowCheck,
         SnapshotState snapshots,
@@ -46,7 +48,7 @@ public record TaskProgress(
         List<PartialBatch> partialBatches) {
     static final int FORMAT_VERSION = 4;
 
-    /** It lacks {@code columns}, and some components of {@code sourceTable}. */
+    /** It lacks {@code minRetentionMillis}, {@code columns}, and some components of {@code sourceTable}. */
     static final int MIN_FORMAT_VERSION = 3;
 
     static final TaskProgress EMPTY = new TaskProgress(
@@ -55,6 +57,7 @@ public record TaskProgress(
             Map.of(),
             0,
             0,
+            null,
             null,
             null,
             null,
@@ -108,6 +111,7 @@ public record TaskProgress(
         private @Nullable Long lag;
         private @Nullable String error;
         private @Nullable Long unreadSinceMillis;
+        private @Nullable Long minRetentionMillis;
         private @Nullable String stopReason;
         private boolean needsStaleRowCheck;
         private SnapshotState snapshots;
@@ -122,6 +126,7 @@ public record TaskProgress(
             lag = start.lag;
             error = start.error;
             unreadSinceMillis = start.unreadSinceMillis;
+            minRetentionMillis = start.minRetentionMillis;
             stopReason = start.stopReason;
             needsStaleRowCheck = start.needsStaleRowCheck;
             snapshots = start.snapshots;
@@ -170,6 +175,11 @@ public record TaskProgress(
             return this;
         }
 
+        Builder setMinRetention(long millis) {
+            minRetentionMillis = millis;
+            return this;
+        }
+
         Builder setStaleRowCheck(boolean isNeeded) {
             needsStaleRowCheck = isNeeded;
             return this;
@@ -209,6 +219,7 @@ public record TaskProgress(
                     lag,
                     error,
                     unreadSinceMillis,
+                    minRetentionMillis,
                     stopReason,
                     needsStaleRowCheck,
                     snapshots,

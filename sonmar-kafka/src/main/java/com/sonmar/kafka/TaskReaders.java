@@ -8,7 +8,6 @@ import com.sonmar.kafka.debezium.check.CompactionGuard;
 import com.sonmar.kafka.debezium.order.LateChangeFilter;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
-import org.jspecify.annotations.Nullable;
 
 /** A task's connections to Kafka, which last until it stops or fails. */
 record TaskReaders(
@@ -22,7 +21,7 @@ record TaskReaders(
             TaskId task,
             ClientFactory clients,
             int maxBatchBytes,
-            @Nullable Long unreadSinceMillis,
+            TaskProgress progress,
             Consumer<TaskReaders> action) {
         try (TopicInspector inspector = new TopicInspector(clients);
                 PartitionReader partitions = new PartitionReader(task, inspector, clients, maxBatchBytes);
@@ -31,7 +30,8 @@ record TaskReaders(
                     clients.getOptions(),
                     inspector,
                     () -> new RangeReader(clients, IsolationLevel.READ_UNCOMMITTED, partitions::checkTopic),
-                    unreadSinceMillis);
+                    progress.unreadSinceMillis(),
+                    progress.minRetentionMillis());
             action.accept(new TaskReaders(
                     clients.getOptions(),
                     inspector,

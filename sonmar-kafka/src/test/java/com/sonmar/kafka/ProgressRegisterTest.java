@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -42,6 +44,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.AfterEach;
@@ -244,6 +247,55 @@ class ProgressRegisterTest {
                         .buildProgress()
                         .partialBatches())
                 .isEmpty();
+    }
+
+    /** An earlier source has rejected offset 3, and the second decoding of the batch offset 4. */
+    @Test
+    void aRecordThatAnEarlierReleaseHasRejectedAfterAColumnSwapIsOmitted() {
+        List<Vector> errorColumns = Stream.of(List.of(0L, 0L), List.of(3L, 4L), List.of(100L, 200L))
+                .map(values -> {
+                    VectorBuilder builder = new VectorBuilder(DataType.BIGINT, 2);
+                    values.forEach(builder::appendLong);
+                    return builder.build();
+                })
+                .toList();
+        TaskServices scanning = new TaskServices(
+                services.catalogs(),
+                services.registers(),
+                log,
+                services.cuts(),
+                (_, _, _) -> BatchStream.of(List.of(new Batch(errorColumns, 2))),
+                services.writer(),
+                services.secrets());
+        services.registers()
+                .createRegister(
+                        "stream-0",
+                        Map.of(
+                                "formatVersion",
+                                2,
+                                "sequence",
+                                5,
+                                "offsets",
+                                Map.of(0, 5),
+                                "leaderEpochs",
+                                Map.of(),
+                                "pendingBatch",
+                                Map.of("startOffsets", Map.of(), "recordCount", 5),
+                                "recordCount",
+                                5));
+        log.addLegacyPart(3, IdempotentPart.ofStream("stream-0-altered-errors", 5), 1);
+
+        TaskProgress progress =
+                new ProgressRegister(task, scanning).readProgress().orElseThrow();
+
+        assertThat(progress.rejectedCount()).isEqualTo(1);
+        assertThat(PartialBatch.findRemainder(
+                                progress.partialBatches(),
+                                createRecords().subList(0, 6),
+                                new SourceOptions(task.source().options()))
+                        .records())
+                .map(ConsumerRecord::offset)
+                .containsExactly(0L, 1L, 2L, 3L, 5L);
     }
 
     /** The first attempt takes the progress as a restore leaves it. */

@@ -203,6 +203,11 @@ public final class Catalog {
                 : Optional.empty();
     }
 
+    public boolean isSuperuser(long roleId) {
+        return roleId == CatalogObject.Account.ADMIN_ID
+                || findAccount(roleId).filter(CatalogObject.Account::superuser).isPresent();
+    }
+
     /** Returns the access of a table or view, which is the default one if none is stored. */
     public RelationAccess getAccess(long relationId) {
         return objectsById.get(RelationAccess.toObjectId(relationId)) instanceof RelationAccess access

@@ -7,6 +7,7 @@ import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.Catalog;
@@ -26,9 +27,17 @@ import java.util.stream.Gatherers;
 record SummaryTable(Archive archive) {
     private static final int MAX_CONCURRENT_READS = 16;
 
-    /** @param times the covered times before the cut */
+    /**
+     * @param times the covered times before the cut
+     * @param mayReadTable whether the user may see the measures, which can have the constants of any reader's query
+     */
     private record Row(
-            TableDefinition table, Summary summary, TimeRanges times, List<String> viewNames, boolean isBackfilling) {}
+            TableDefinition table,
+            Summary summary,
+            TimeRanges times,
+            List<String> viewNames,
+            boolean isBackfilling,
+            boolean mayReadTable) {}
 
     SystemTable<?> createTable() {
         DataType names = DataType.ofArray(DataType.TEXT);
@@ -36,7 +45,10 @@ record SummaryTable(Archive archive) {
                 .addColumn("table_name", DataType.TEXT, row -> row.table.name())
                 .addColumn("view_names", names, Row::viewNames)
                 .addColumn("dimensions", names, row -> row.summary.definition().formatDimensions(row.table))
-                .addColumn("measures", names, row -> row.summary.definition().formatMeasures(row.table))
+                .addColumn(
+                        "measures",
+                        names,
+                        row -> row.mayReadTable ? row.summary.definition().formatMeasures(row.table) : null)
                 .addColumn(
                         "finest_bucket",
                         DataType.INTERVAL,
@@ -65,16 +77,19 @@ record SummaryTable(Archive archive) {
 
     private List<Row> readRows(SystemContext context) {
         Catalog catalog = context.getCut().getCatalog();
+        Permissions permissions = context.getPermissions();
         TimeRanges past =
                 TimeRanges.of(TimeRanges.MIN_TIME, context.getCut().getCut().timestampMicros());
         return catalog.getTables().stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, table -> listRows(catalog, table, past)))
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_READS,
+                        table -> listRows(catalog, table, past, permissions.canReadAll(table.definition()))))
                 .flatMap(List::stream)
                 .toList();
     }
 
     /** A materialized view has a row before tiering has created its summary. */
-    private List<Row> listRows(Catalog catalog, TableEntry table, TimeRanges past) {
+    private List<Row> listRows(Catalog catalog, TableEntry table, TimeRanges past, boolean mayReadTable) {
         SummaryIndex index = archive.loadSummaries(table);
         Map<Summary, List<String>> viewNames = new LinkedHashMap<>();
         index.summaries().forEach(summary -> viewNames.put(summary, new ArrayList<>()));
@@ -98,7 +113,8 @@ record SummaryTable(Archive archive) {
                         entry.getKey(),
                         SummaryTimes.findValidTimes(index, entry.getKey()).intersect(past),
                         entry.getValue(),
-                        backfilling.contains(entry.getKey())))
+                        backfilling.contains(entry.getKey()),
+                        mayReadTable))
                 .toList();
     }
 }

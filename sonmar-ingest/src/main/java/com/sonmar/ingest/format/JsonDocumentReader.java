@@ -23,6 +23,9 @@ public final class JsonDocumentReader {
     public interface Documents {
         int getCount();
 
+        /** Returns whether a document has null for each field of its schema that its writer has not set. */
+        boolean hasImplicitNulls();
+
         /** Returns null for a document that has no row, and may throw the reason for rejecting it. */
         @Nullable
         JsonParser openDocument(int index) throws IOException;
@@ -80,6 +83,9 @@ public final class JsonDocumentReader {
         try (JsonParser parser = documents.openDocument(index)) {
             if (parser != null) {
                 objectReader.readDocument(parser);
+                if (documents.hasImplicitNulls()) {
+                    assembler.checkUpdateHasNoNull();
+                }
                 return true;
             }
         } catch (IOException e) {

@@ -285,6 +285,19 @@ final class RowAssembler {
         });
     }
 
+    /** Throws if the current row is an update with a NULL. For a format in which a row names every field of its schema, that could mean no change. */
+    void checkUpdateHasNoNull() {
+        for (int column = 0; isRowUpdate && column < types.length; column++) {
+            if (lastNullRows[column] == rowNumber) {
+                throw toValueError(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        column,
+                        "null",
+                        "in an update, null is ambiguous; use a schema without the field to keep its value, or send the whole row as an upsert");
+            }
+        }
+    }
+
     /** With a header, an empty value could mean NULL or no change. */
     private void recordUpdatedColumns(Map<Integer, Vector> convertedColumns) {
         BitSet columns = new BitSet();

@@ -127,6 +127,10 @@ public record SourceOptions(Map<String, String> values) {
         return getValue("format").equalsIgnoreCase("debezium");
     }
 
+    public boolean isAvro() {
+        return getValue("format").equalsIgnoreCase("avro");
+    }
+
     public boolean isPaused() {
         return getValue("paused").equalsIgnoreCase("true");
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -83,6 +84,16 @@ class DebeziumCheckTest extends KafkaFixture {
         executeUpstream("ALTER TABLE altered ALTER total TYPE money[] USING NULL");
         assertStaysStopped("altered", "money[]");
         assertThat(readStatus("altered")).isEqualTo("t needs reload");
+    }
+
+    /** The source is paused, so that no check runs between the DDL and the query. */
+    @Test
+    @ExpectedToFail(value = "DDL has no event, so only the next check finds it", withExceptions = AssertionError.class)
+    void ddlThatChangesRowsIsReportedBeforeTheNextCheck() throws Exception {
+        createTables("rewritten", "id bigint PRIMARY KEY, total bigint");
+        createSource("rewritten", ", format = 'debezium', paused = true, " + formatCheckOptions("rewritten"));
+        executeUpstream("ALTER TABLE rewritten ALTER total TYPE bigint USING total + 1");
+        assertThat(readStatus("rewritten")).isEqualTo("t needs reload");
     }
 
     @Test

@@ -167,6 +167,25 @@ class DebeziumSnapshotTest extends KafkaFixture {
         assertThat(queryText("SELECT id FROM " + name + " ORDER BY id")).isEqualTo(expectedIds);
     }
 
+    /** Key 1 was deleted in the source table, and key 7 was never there. */
+    @ParameterizedTest
+    @CsvSource({"keep, 2; 7", "delete, 2"})
+    void aRepeatedSnapshotDeletesNoRowOfAUserWithoutADecision(String decision, String expectedIds) throws Exception {
+        createObjects("inserted_" + decision, 1);
+        addRecord(0, createEvent("u", 1, null, 5, 10));
+        loadRecords();
+        cluster.execute("INSERT INTO " + name + " VALUES (7)");
+        runId = "run-2";
+        addRecord(0, createEvent("r", 2, "last", null, 20));
+        loadRecords();
+        waitUntilTrue("SELECT error LIKE '%ambiguous_snapshot%'" + getTaskClause());
+        assertThat(queryText("SELECT id FROM " + name + " ORDER BY id")).isEqualTo("2; 7");
+
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (ambiguous_snapshot = '" + decision + "')");
+        waitForStreaming();
+        assertThat(queryText("SELECT id FROM " + name + " ORDER BY id")).isEqualTo(expectedIds);
+    }
+
     @Test
     void aRepeatedSnapshotDeletesNoRowOfAnotherSource() throws Exception {
         createObjects("fan_in", 1);

@@ -1,13 +1,20 @@
 package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Debezium source ends with each key's last change, whatever Kafka does to the topic's partitions. */
 class DebeziumSourceTest extends KafkaFixture {
@@ -37,6 +44,69 @@ class DebeziumSourceTest extends KafkaFixture {
         setPaused("expired", true);
         broker.compactTopic("expired", Duration.ofDays(7), createChange("expired", 0, 9, 2, 0), 3);
         assertStaysStopped("expired", "delete.retention.ms");
+    }
+
+    @Test
+    void aRetentionThatIsRaisedAfterATombstoneHasExpiredDoesNotCount() throws Exception {
+        loadRowOfCompactedTopic("raised");
+        broker.sendRecords(
+                Stream.of(createRecord("raised", 0, 1, 1, formatDelete(1, 1)), createRecord("raised", 0, 1, 1, null)));
+        for (Duration retention : List.of(Duration.ofMillis(1), Duration.ofDays(7))) {
+            broker.compactTopic("raised", retention, createChange("raised", 0, 9, 2, 2), 3);
+        }
+        setPaused("raised", false);
+
+        assertThat(waitForErrorOrSecondRecord("raised")).contains("delete.retention.ms is 1;");
+    }
+
+    /** Offsets 1 to 3 are one transaction, whose tombstone at offset 2 leaves the same gap as a marker. */
+    @Test
+    @ExpectedToFail(
+            value = "a consumer does not see whether a missing offset was a marker",
+            withExceptions = AssertionError.class)
+    void aTransactionsTombstoneWithoutADeleteEventIsNotLost() throws Exception {
+        String name = "bare_tombstone";
+        loadRowOfCompactedTopic(name);
+        try (var producer = broker.createProducer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            Stream.of(createChange(name, 0, 1, 2, 1), createRecord(name, 0, 1, 1, null), createChange(name, 0, 1, 3, 1))
+                    .forEach(producer::send);
+            producer.commitTransaction();
+        }
+        AtomicInteger fillerId = new AtomicInteger(4);
+        await().atMost(Duration.ofMinutes(2)).until(() -> {
+            List<Long> offsets = new CopyOnWriteArrayList<>();
+            broker.compactTopic(
+                    name,
+                    Duration.ofMillis(1),
+                    createChange(name, 0, 9, fillerId.getAndIncrement(), 2),
+                    record -> !offsets.add(record.offset()));
+            return offsets.contains(3L) && offsets.contains(1L) && !offsets.contains(2L);
+        });
+        setPaused(name, false);
+
+        assertThat(waitForErrorOrSecondRecord(name)).contains("delete.retention.ms");
+    }
+
+    /** Leaves a paused source that has read key 1 at offset 0, and has seen a {@code delete.retention.ms} of 1. */
+    private static void loadRowOfCompactedTopic(String name) throws Exception {
+        broker.getAdmin()
+                .createTopics(List.of(new NewTopic(name, 1, (short) 1)
+                        .configs(Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"))))
+                .all()
+                .get();
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, version bigint)");
+        broker.sendRecords(Stream.of(createChange(name, 0, 0, 1, 0)));
+        createSource(name, ", format = 'debezium', checked = false");
+        waitForRecords(name, 1);
+        setPaused(name, true);
+    }
+
+    private static String waitForErrorOrSecondRecord(String name) throws Exception {
+        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
+        waitUntilTrue("SELECT error IS NOT NULL OR record_count > 1" + task);
+        return queryText("SELECT error" + task);
     }
 
     /** Each round moves every key to another partition, and the backlog spans many batches. */

@@ -1,6 +1,7 @@
 package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.CharMatcher;
@@ -138,6 +139,58 @@ class KafkaSourceTest extends KafkaFixture {
                 .isEqualTo("1; 2 1969-12-31 23:59:59.999999+00 2024-02-29 -2.56 NaN \\xff00 {é,NULL} {\"a\": 1}; 3");
         assertThat(queryText("SELECT reason FROM sales_errors WHERE sqlstate = '22P03' ORDER BY kafka_offset"))
                 .containsSubsequence("zero byte", "no schema 9", "ends before", "bytes follow", "values exceed");
+    }
+
+    @Test
+    void anAvroUpdateWithANullIsRejected() throws Exception {
+        String schema = """
+                {"type": "record", "name": "Part", "fields": [{"name": "_op", "type": "string"}, {"name": "id", "type": "long"},
+                  {"name": "a", "type": ["null", "long"]}, {"name": "%s", "type": ["null", "long"]}]}""";
+        createTableAndTopic("parts", "id bigint PRIMARY KEY, a bigint, b bigint");
+        List<Schema> schemas = Stream.of("b", "unknown")
+                .map(field -> new Schema.Parser().parse(schema.formatted(field)))
+                .toList();
+        try (AvroRegistry registry = new AvroRegistry(schemas, "Bearer parts")) {
+            Files.writeString(secretDirectory.resolve("parts"), "Bearer parts");
+            broker.sendBytes(
+                    "parts",
+                    0,
+                    registry.encodeRecord(0, "upsert", 1L, null, 20L),
+                    registry.encodeRecord(0, "update", 1L, 11L, null),
+                    registry.encodeRecord(1, "update", 1L, 12L, null));
+            createSource(
+                    "parts",
+                    ", format = 'avro', unknown_fields = 'ignore', schema_registry = '%s', schema_registry_authorization = '${secret:parts}'"
+                            .formatted(registry.getUrl()));
+            waitForRecords("parts", 3);
+        }
+
+        assertThat(queryText("TABLE parts")).isEqualTo("1 12 20");
+        assertThat(queryText("SELECT kafka_offset, reason FROM parts_errors"))
+                .startsWith("1 column \"b\"")
+                .contains("ambiguous");
+    }
+
+    @Test
+    void aUserReadsNeitherTheRejectedRecordsNorTheErrorsOfASource() throws Exception {
+        createTableAndTopic("hidden", "id bigint");
+        cluster.execute(
+                "CREATE USER outsider",
+                "CREATE TABLE hidden_errors (kafka_partition integer, kafka_offset bigint, rejected_at timestamptz, sqlstate text, reason text, key bytea, value bytea)",
+                "ALTER TABLE hidden_errors OWNER TO outsider");
+        assertThatThrownBy(() -> createSource("hidden", "")).hasMessageContaining("no superuser");
+
+        cluster.execute("DROP TABLE hidden_errors");
+        createSource("hidden", "");
+        cluster.execute("ALTER KAFKA SOURCE hidden SET (kafka.security.protocol = 'undefined')");
+        String query = "SELECT max(error) FROM sonmar.kafka_tasks WHERE source_name = 'hidden'";
+        waitUntilTrue("SELECT (" + query + ") IS NOT NULL");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("SET ROLE outsider");
+            assertThat(client.queryValue(query)).isEqualTo("the error is shown with the table's READ privilege");
+        } finally {
+            cluster.execute("DROP KAFKA SOURCE hidden");
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -27,11 +28,21 @@ public final class CompactionGuard {
     private final Supplier<Long> retentionMillis;
     private @Nullable Long unreadSinceMillis;
 
+    /** The lowest retention under which an unread tombstone may have expired. */
+    private long minRetentionMillis;
+
+    private @Nullable Increase increase;
+
+    /** The retention has been at least {@code retentionMillis} since {@code timeMillis}. */
+    private record Increase(long retentionMillis, long timeMillis) {}
+
     public CompactionGuard(
             SourceOptions options,
             TopicInspector inspector,
             Supplier<RangeReader> createUncommittedReader,
-            @Nullable Long unreadSinceMillis) {
+            @Nullable Long unreadSinceMillis,
+            @Nullable Long minRetentionMillis) {
+        this.minRetentionMillis = Objects.requireNonNullElse(minRetentionMillis, Long.MAX_VALUE);
         this.inspector = inspector;
         this.createUncommittedReader = createUncommittedReader;
         this.unreadSinceMillis = unreadSinceMillis;
@@ -45,8 +56,19 @@ public final class CompactionGuard {
         return getRetentionMillis() < Long.MAX_VALUE;
     }
 
+    /** A higher setting counts only once the task has read all that was written before the task saw it. */
     public long getRetentionMillis() {
-        return retentionMillis.get();
+        long currentMillis = retentionMillis.get();
+        if (currentMillis <= minRetentionMillis || unreadSinceMillis == null) {
+            minRetentionMillis = currentMillis;
+            increase = null;
+        } else if (increase == null || currentMillis < increase.retentionMillis()) {
+            increase = new Increase(currentMillis, System.currentTimeMillis());
+        } else if (unreadSinceMillis >= increase.timeMillis()) {
+            minRetentionMillis = increase.retentionMillis();
+            increase = null;
+        }
+        return minRetentionMillis;
     }
 
     /** Throws if {@code records} lack an offset of their range that may have had a tombstone, which would have expired. */

@@ -60,15 +60,17 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
                 while (keyColumns.next()) {
                     quotedTable = keyColumns.getString("table_name");
                     quotedColumns.add(keyColumns.getString("quoted_name"));
-                    // A type that Debezium sends as bytes has another text than its copy.
                     if (events.findColumn(keyColumns.getString("name")) instanceof Column column
-                            && table.primaryKey().contains(table.columns().indexOf(column))
-                            && (column.type().kind() == TypeKind.BYTEA) == keyColumns.getBoolean("is_bytea")) {
+                            && table.primaryKey().contains(table.columns().indexOf(column))) {
                         int keyIndex =
                                 table.primaryKey().indexOf(table.columns().indexOf(column));
                         keyIndexes.add(keyIndex);
-                        conditions.add("source.%s = copy.key_%d::%s"
-                                .formatted(quotedColumns.getLast(), keyIndex, keyColumns.getString("type")));
+                        // Debezium sends the text of an unknown type as bytes.
+                        String text = column.type().kind() == TypeKind.BYTEA && !keyColumns.getBoolean("is_bytea")
+                                ? "convert_from(copy.key_" + keyIndex + "::bytea, 'UTF8')"
+                                : "copy.key_" + keyIndex;
+                        conditions.add("source.%s = %s::%s"
+                                .formatted(quotedColumns.getLast(), text, keyColumns.getString("type")));
                     }
                 }
             }
@@ -136,7 +138,7 @@ public record SourceKeyProbe(Connection connection, String slotName, String tabl
         }
     }
 
-    /** Skips a row that causes a data exception: its key's text is no value of the source type, as for a timestamp that is copied as a number. */
+    /** Skips a row that causes a data exception: its key's text is no value of the source type. */
     private void addAbsentRows(
             PreparedStatement lookup, List<Integer> keyIndexes, List<StoredRow> rows, Set<StoredRow> absentRows)
             throws SQLException {

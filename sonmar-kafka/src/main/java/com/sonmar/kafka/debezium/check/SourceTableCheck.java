@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.kafka.debezium.decode.DebeziumEvents;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -36,7 +37,7 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
     private static final String COLUMN_QUERY = """
             SELECT a.attname AS name, format_type(a.atttypid, a.atttypmod) AS type, a.attgenerated <> '' AS is_generated,
               a.attstorage <> 'p' AS is_toastable, greatest(a.attndims, t.typndims) AS dimension_count, element.typname AS element_type,
-              t.typcategory = 'T' AS is_interval,
+              t.typcategory = 'T' AS is_interval, coalesce(base.typname, t.typname) AS base_type,
               EXISTS (SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'p' AND a.attnum = ANY (conkey)) AS is_key
             FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid LEFT JOIN pg_type base ON base.oid = t.typbasetype
               LEFT JOIN pg_type element ON t.typcategory = 'A' AND element.oid = coalesce(base.typelem, t.typelem)
@@ -192,6 +193,14 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
                 }
                 if (events.findColumn(name) instanceof Column column) {
                     hasToastableColumn |= columns.getBoolean("is_toastable");
+                    if (columns.getBoolean("is_key")
+                            && !isComparableKey(
+                                    columns.getString("base_type"),
+                                    column.type().kind())) {
+                        problems.add(
+                                "give key column \"%s\" the type %s, or set checked = false, because its values cannot be looked up"
+                                        .formatted(column.name(), columns.getString("type")));
+                    }
                     findOmissionReason(columns)
                             .ifPresent(reason -> problems.add("drop column \"%s\" from table \"%s\", because %s"
                                     .formatted(column.name(), target.name(), reason)));
@@ -203,6 +212,16 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
                     .formatted(target.name(), tableName, keyNames));
         }
         return hasToastableColumn;
+    }
+
+    /** Returns whether {@link SourceKeyProbe} can convert a key of the copy to {@code sourceType}. */
+    private static boolean isComparableKey(String sourceType, TypeKind kind) {
+        return switch (sourceType) {
+            case "bit", "varbit" -> false;
+            case "bytea" -> kind == TypeKind.BYTEA;
+            case "time" -> kind == TypeKind.TIME;
+            default -> true;
+        };
     }
 
     private Optional<String> findOmissionReason(ResultSet column) throws SQLException {

@@ -5,6 +5,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.kafka.client.SourceStoppedException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,25 +16,39 @@ public final class UpstreamMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(UpstreamMonitor.class);
     private static final Duration INTERVAL = Duration.ofMinutes(1);
 
+    /** A restart of Kafka Connect or of the database fails fewer consecutive checks. */
+    private static final int MAX_FAILURE_COUNT = 3;
+
     private final UpstreamCheck check;
-    private long startNanos = System.nanoTime() - INTERVAL.toNanos();
+    private final Duration interval;
+    private final AtomicInteger failureCount = new AtomicInteger();
+    private long startNanos;
+    private volatile boolean isRunning;
     private volatile UpstreamCheck.Result result = new UpstreamCheck.Result(null, null);
     private volatile @Nullable String error;
 
     public UpstreamMonitor(UpstreamCheck check) {
+        this(check, INTERVAL);
+    }
+
+    UpstreamMonitor(UpstreamCheck check, Duration interval) {
         this.check = check;
+        this.interval = interval;
+        startNanos = System.nanoTime() - interval.toNanos();
     }
 
     /** Throws if a check has found a problem, and starts the next one if it is due. Returns the identity to store in place of {@code stored}. */
     public @Nullable TableIdentity pollCheck(Supplier<TableDefinition> getTable, @Nullable TableIdentity stored) {
+        boolean wasRunning = isRunning;
         UpstreamCheck.Result last = result;
         if (last.problems() instanceof String problems) {
             throw SourceStoppedException.requireReload("%s", problems);
         }
         TableIdentity identity = last.identity() != null ? last.identity() : stored;
-        if (check.options().isChecked() && System.nanoTime() - startNanos >= INTERVAL.toNanos()) {
-            startNanos = System.nanoTime();
+        if (check.options().isChecked() && !wasRunning && System.nanoTime() - startNanos >= interval.toNanos()) {
             TableDefinition table = getTable.get();
+            startNanos = System.nanoTime();
+            isRunning = true;
             Thread.ofPlatform().name("kafka-check").daemon().start(() -> runCheck(table, identity));
         }
         return identity;
@@ -50,8 +65,14 @@ public final class UpstreamMonitor {
             error = Optional.ofNullable(result.identity())
                     .flatMap(identity -> identity.findUnmatchedColumn(table))
                     .orElse(null);
+            failureCount.set(0);
         } catch (SonmarException e) {
             LOGGER.warn("Cannot check the source of {}: {}", check.options(), e.getMessage());
+            if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
+                error = "the source cannot be checked, so its table may be wrong: " + e.getMessage();
+            }
+        } finally {
+            isRunning = false;
         }
     }
 }

@@ -73,6 +73,15 @@ public final class DebeziumEvents {
         return row;
     }
 
+    /** Returns a delete of the record's key, whose other fields need not fit the table; null if the record has neither a key nor a value. */
+    public @Nullable JsonParser openKey(byte @Nullable [] key, byte @Nullable [] value) throws IOException {
+        if (key != null || value == null) {
+            return openRow(key, null);
+        }
+        ConnectJsonReader.Message event = valueReader.readMessage(value);
+        return convertImage(event.payload().path("after"), findImageSchema(event.schema()), true);
+    }
+
     /** Returns the values of the primary key as the record encodes them, or nothing if the record is malformed. */
     public Optional<List<JsonNode>> findPrimaryKey(byte @Nullable [] key, byte @Nullable [] value) {
         JsonNode fields = readPayload(keyReader, key);

@@ -3,6 +3,7 @@ package com.sonmar.kafka.debezium.check;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sonmar.common.schema.Column;
@@ -22,11 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +155,7 @@ class UpstreamCheckTest {
             ALTER PUBLICATION dbz_publication SET TABLE orders (id)                       | publication
             CREATE TABLE child () INHERITS (orders)                                       | NO INHERIT
             ALTER TABLE orders ALTER note TYPE interval USING NULL                        | interval.handling.mode=string
+            ALTER TABLE orders ALTER id TYPE time USING NULL                              | key column "id" the type time
             DROP TABLE orders                                                             | no table public.orders
             """)
     void aTableThatLosesChangesIsNamed(String sql, String expectedProblem) throws Exception {
@@ -322,6 +326,30 @@ class UpstreamCheckTest {
         createCheck(Map.of())
                 .runWithProbe(probe -> assertThat(probe.findAbsentRows(TABLE, rows))
                         .containsExactlyInAnyOrder(rows.getFirst(), rows.getLast()));
+    }
+
+    @Test
+    void aKeyOfAnUnknownTypeIsLookedUp() throws Exception {
+        executeSql("ALTER TABLE orders ALTER id TYPE pg_lsn USING NULL; INSERT INTO orders VALUES ('0/1')");
+        TableDefinition table = TABLE.withColumns(List.of(new Column(1, "id", DataType.BYTEA, false)));
+        List<StoredRow> rows =
+                List.of(new StoredRow(0, 0, List.of("\\x302f31")), new StoredRow(0, 1, List.of("\\x302f32")));
+        createCheck(Map.of())
+                .runWithProbe(
+                        probe -> assertThat(probe.findAbsentRows(table, rows)).containsExactly(rows.getLast()));
+    }
+
+    @Test
+    void aConnectorThatDoesNotAnswerIsAnErrorUntilItDoes() throws Exception {
+        response = "no JSON".getBytes(StandardCharsets.UTF_8);
+        UpstreamMonitor monitor = new UpstreamMonitor(createCheck(Map.of()), Duration.ofMillis(200));
+        Callable<String> pollError = () -> {
+            monitor.pollCheck(() -> TABLE, null);
+            return Objects.toString(monitor.getError(), "");
+        };
+        await().atMost(Duration.ofMinutes(1)).until(pollError, error -> error.contains("cannot be checked"));
+        setSettings("");
+        await().atMost(Duration.ofMinutes(1)).until(pollError, String::isEmpty);
     }
 
     @Test
