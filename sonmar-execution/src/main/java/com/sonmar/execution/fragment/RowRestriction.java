@@ -51,7 +51,10 @@ public record RowRestriction(List<Expression> conjuncts, List<Expression> timeId
         return !timeIdentity.isEmpty();
     }
 
+    /** A query can call the function too, but such a call has been folded unless it reads a column. */
     private static boolean isMarker(Expression conjunct) {
-        return conjunct instanceof Expression.Call call && call.function().equals(MARKER_FUNCTION);
+        return conjunct instanceof Expression.Call call
+                && call.function().equals(MARKER_FUNCTION)
+                && Iterables.all(call.arguments(), Expression.Constant.class::isInstance);
     }
 }

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.Lists;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.RowRestriction;
+import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.LocalWorker;
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -31,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads windows of whole slices, so that a cube alone gives the answer. */
 class CubesTest {
@@ -159,6 +166,33 @@ class CubesTest {
                 .isFalse();
         assertThat(scanCount).hasValue(0);
         checkCube(TOTALS + 1);
+    }
+
+    /** The conditions before the marker are a policy, which hides the rows of store 0, on which each other condition fails. */
+    @ParameterizedTest
+    @ValueSource(strings = {"100 / store > 0", "\"end of row restriction\"(100 / store)"})
+    void liftsNoPolicyAboveAnExpression(String condition) {
+        Fragment fragment = tables.planView("SELECT count(*)" + WINDOW + "1 AND " + condition, NOW)
+                .getFragment();
+        Stage.Filter filter = (Stage.Filter) fragment.stages().getFirst();
+        List<Expression> conjuncts = Expressions.splitConjuncts(filter.predicate());
+        RowRestriction policy = new RowRestriction(conjuncts.subList(0, conjuncts.size() - 1), List.of());
+        Stage restricted = new Stage.Filter(
+                Expressions.and(Lists.concatenate(policy.listMarkedConjuncts(), List.of(conjuncts.getLast()))),
+                filter.outputColumns());
+
+        CacheResult result = readCube(
+                tables.getCut("events"),
+                new Fragment(
+                        fragment.table(),
+                        fragment.columns(),
+                        fragment.bounds(),
+                        fragment.context(),
+                        List.of(restricted),
+                        fragment.output()),
+                CubePurpose.REPEATED_EXECUTION);
+
+        assertThat(result.getOutcome()).isEqualTo(CacheOutcome.FROM_CUBE);
     }
 
     @Test
