@@ -137,6 +137,10 @@ record EventsEndpoint(SessionServices services) {
     }
 
     private TableDefinition findWritableTable(Upload upload, Catalog catalog) {
+        if (catalog.getSchemaOf(upload.tableName()).isTemporary()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "cannot access the temporary table \"%s\" of a SQL session", upload.tableName());
+        }
         TableDefinition table = catalog.getTable(upload.tableName()).definition();
         RoleSettings settings = new RoleSettings(services, upload.user());
         services.getPermissions(settings.getUser()).checkPrivilege(table, Privilege.WRITE);

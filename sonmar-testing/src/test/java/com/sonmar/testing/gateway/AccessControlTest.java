@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -414,6 +415,12 @@ class AccessControlTest {
                     admin.queryValue("SELECT table_name FROM sonmar.tables WHERE table_name LIKE 'pg_temp%.shadowed'");
             admin.assertFails("42P01", "DROP TABLE \"" + name + "\"");
             admin.assertFails("0A000", "CALL sonmar.tier('" + name + "')");
+            assertThat(sendRequest(
+                            "sonmar",
+                            "/v1/tables/" + name + "/events",
+                            request -> request.header("Content-Type", "application/x-ndjson")
+                                    .POST(HttpRequest.BodyPublishers.ofString("{\"n\": 2}"))))
+                    .isEqualTo(400);
             admin.execute("DROP SCHEMA " + name.replace(".shadowed", "") + " CASCADE");
 
             other.assertFails("57P01", "DELETE FROM shadowed");
@@ -573,12 +580,17 @@ class AccessControlTest {
     }
 
     private static int sendAs(String user, String path) throws Exception {
+        return sendRequest(user, path, HttpRequest.Builder::GET);
+    }
+
+    private static int sendRequest(String user, String path, UnaryOperator<HttpRequest.Builder> method)
+            throws Exception {
         URI uri = URI.create(
                 "http://127.0.0.1:" + (URI.create(SERVERS.getSonmarUrl()).getPort() + 1) + path);
         String credentials = Base64.getEncoder().encodeToString((user + ":").getBytes(StandardCharsets.UTF_8));
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(
-                            HttpRequest.newBuilder(uri)
+                            method.apply(HttpRequest.newBuilder(uri))
                                     .header("Authorization", "Basic " + credentials)
                                     .build(),
                             HttpResponse.BodyHandlers.discarding())
