@@ -85,6 +85,10 @@ public final class TableRetention {
                         rewrittenFiles.stream(),
                         expiredFiles.stream().filter(file -> file.day() != null).limit(MAX_PASS_FILE_COUNT))
                 .toList();
+        if (table.isVersioned() && !removedFiles.isEmpty()) {
+            ExpiredVersionWriter versions = new ExpiredVersionWriter(context, base);
+            removedFiles.forEach(file -> versions.commitVersions(file, firstTime));
+        }
         List<WrittenFile> addedFiles = new ArrayList<>();
         context.writerPool()
                 .runJobs(

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.schema;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
@@ -204,14 +205,33 @@ final class RemovalGuard {
         usedBoundary = null;
     }
 
-    /** Returns whether the transaction replaces the rows of a table of {@code boundary} that has changed, and drops none of them. */
+    /** Returns whether the transaction replaces the rows of a table of {@code boundary} that has changed, and all can keep later writes. */
     private boolean needsBoundary(TruncateBoundary boundary, PinnedCut fresh, Removals removals) {
         return boundary.tables().stream()
-                        .allMatch(table ->
-                                removals.next().findTable(table.getTableId()).isPresent())
+                        .allMatch(table -> acceptsEarlierRows(fresh.getCatalog(), removals.next(), table))
                 && boundary.tables().stream()
                         .anyMatch(table -> removals.replacedIds().contains(table.getTableId())
                                 && findUnchanged(table, fresh).isEmpty());
+    }
+
+    /** The writes after a boundary follow the transaction's DDL, but were planned with the names and constraints of {@code committed}. */
+    private static boolean acceptsEarlierRows(Catalog committed, Catalog next, TableRead table) {
+        if (!(committed.findTable(table.getTableId()).orElse(null) instanceof TableEntry before)
+                || !(next.findTable(table.getTableId()).orElse(null) instanceof TableEntry after)
+                || !before.definition().name().equals(after.definition().name())) {
+            return false;
+        }
+        Map<Integer, Column> removedColumns =
+                new HashMap<>(Maps.uniqueIndex(before.definition().columns(), Column::id));
+        for (Column column : after.definition().columns()) {
+            Column earlier = removedColumns.remove(column.id());
+            boolean mayBeNull = earlier == null || earlier.nullable();
+            if ((mayBeNull && !column.nullable())
+                    || (earlier != null && !earlier.name().equals(column.name()))) {
+                return false;
+            }
+        }
+        return removedColumns.isEmpty();
     }
 
     /** Returns the table at {@code fresh}, if it is unchanged. */

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
@@ -210,8 +211,19 @@ final class Transaction {
                 }
                 PinnedCut readCut = cut == null ? cuts.getSharedQueryCut() : cut;
                 schemaChanges.recordRead(scan, readCut);
+                if (cut != null) {
+                    guardBufferedOffsets(scan, cut);
+                }
                 schemaChanges.recordCopySource(scan.table(), readCut);
             }
+        }
+    }
+
+    /** A buffered row's offset is an estimate, which a concurrent write to its table may take for a row that {@code scan} has not seen. */
+    private void guardBufferedOffsets(PlanNode.Scan scan, PinnedCut cut) {
+        long tableId = scan.table().id();
+        if (scan.columns().contains(HiddenColumn.OFFSET.getIndex()) && writes != null && writes.hasChanges(tableId)) {
+            schemaChanges.requireUnchanged(tableId, cut);
         }
     }
 
@@ -255,7 +267,10 @@ final class Transaction {
             schemaChanges.recordCopySource(table, readCut.get());
         }
         schemaChanges.recordWrite(command, cuts.getSharedCut());
-        scans.forEach(scan -> schemaChanges.recordRead(scan, readCut.get()));
+        for (PlanNode.Scan scan : scans) {
+            schemaChanges.recordRead(scan, readCut.get());
+            guardBufferedOffsets(scan, readCut.get());
+        }
         long rowCount = buffer.add(command, options, isRepeatableRead ? cuts::getTransactionCutForWrite : null);
         lastWriteCut = null;
         if (!isRepeatableRead) {

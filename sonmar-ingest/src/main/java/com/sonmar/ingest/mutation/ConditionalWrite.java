@@ -90,6 +90,9 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             InputRows applied = !getTable().isVersioned() || statement.comparesVersions()
                     ? rows
                     : KeyVersions.omitStaleChanges(getTable(), rows, input::findVersion);
+            if (applied.rows().rowCount() < rows.rows().rowCount() && statement.readsCurrentTime()) {
+                throw new StaleTimeException(getTable().name());
+            }
             changes.add(validator.validate(
                     applied.withFirstColumns(getTable().columns().size())));
             if (cut.findReturnedRows() instanceof ReturnedRows returned) {

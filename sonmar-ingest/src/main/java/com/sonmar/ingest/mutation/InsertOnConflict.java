@@ -16,6 +16,7 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
@@ -82,10 +83,12 @@ public final class InsertOnConflict implements KeyedStatement {
                 evaluateStoredRows(cut, keys, readKeys, buffered, output);
             } else {
                 Set<RowKey> storedKeys = new StoredRowReader(cut).findStoredKeys(readKeys);
+                List<RowKey> otherKeys =
+                        keys.stream().filter(key -> !storedKeys.contains(key)).toList();
                 applyAction(
                         cut,
-                        keys.stream().filter(key -> !storedKeys.contains(key)).toList(),
-                        buffered::findRow,
+                        otherKeys,
+                        new VersionedInput(buffered::findRow, readVersionsOfRepeatedKeys(cut, buffered, otherKeys)),
                         output);
             }
         }
@@ -122,8 +125,23 @@ public final class InsertOnConflict implements KeyedStatement {
     }
 
     @Override
+    public boolean readsCurrentTime() {
+        return action instanceof ConflictAction.DoUpdate update
+                && (StatementRows.readsCurrentTime(source)
+                        || update.newRow().stream().anyMatch(FunctionResolver::dependsOnStatement));
+    }
+
+    @Override
     public boolean readsHiddenColumns() {
         return action instanceof ConflictAction.DoUpdate && TargetScan.readsHiddenColumns(source, table);
+    }
+
+    private Map<RowKey, Long> readVersionsOfRepeatedKeys(CutEvaluator cut, BufferedRows buffered, List<RowKey> keys) {
+        List<RowKey> repeatedKeys = keys.stream()
+                .filter(key -> table.isVersioned()
+                        && requireNonNull(proposedRows.get(key)).size() > 1)
+                .toList();
+        return repeatedKeys.isEmpty() ? Map.of() : KeyVersions.readVersions(cut, buffered, repeatedKeys);
     }
 
     /** Returns a consumer that validates batches, and adds them to {@code proposedRows}. */
@@ -220,7 +238,13 @@ public final class InsertOnConflict implements KeyedStatement {
             } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
                 throw toRepeatedKeyError(table, proposed.getFirst());
             } else {
-                insertedRows.put(key, proposed.getFirst());
+                // A row below the version of the key's delete leaves the key free for the next one.
+                Long deletedVersion = input.findVersion(key);
+                proposed.stream()
+                        .filter(row -> deletedVersion == null
+                                || requireNonNull(KeyVersions.findVersion(table, row)) >= deletedVersion)
+                        .findFirst()
+                        .ifPresent(row -> insertedRows.put(key, row));
             }
         }
         Iterator<RowKey> remainingKeys = keys.iterator();

@@ -102,6 +102,11 @@ final class KeyedMerge implements KeyedStatement {
     }
 
     @Override
+    public boolean readsCurrentTime() {
+        return StatementRows.readsCurrentTime(command.source());
+    }
+
+    @Override
     public boolean readsHiddenColumns() {
         return TargetScan.readsHiddenColumns(command.source(), table);
     }

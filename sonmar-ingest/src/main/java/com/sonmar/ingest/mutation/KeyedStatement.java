@@ -2,6 +2,7 @@ package com.sonmar.ingest.mutation;
 
 import com.sonmar.ingest.format.InputRows;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -14,6 +15,19 @@ public interface KeyedStatement {
         /** In a table with a version column, returns the version of the key's row or of its last delete, if it has either. */
         default @Nullable Long findVersion(RowKey key) {
             return null;
+        }
+    }
+
+    record VersionedInput(Function<RowKey, @Nullable RowReference> rows, Map<RowKey, Long> versions)
+            implements InputLookup {
+        @Override
+        public @Nullable RowReference apply(RowKey key) {
+            return rows.apply(key);
+        }
+
+        @Override
+        public @Nullable Long findVersion(RowKey key) {
+            return versions.get(key);
         }
     }
 
@@ -35,6 +49,9 @@ public interface KeyedStatement {
 
     /** Returns whether the input rows of {@link #evaluateKeys} must end with {@link CutEvaluator#HIDDEN_COLUMNS}. */
     boolean readsHiddenColumns();
+
+    /** Returns whether a change that depends on its key's row may also depend on the time of the statement's cut. */
+    boolean readsCurrentTime();
 
     /** Returns whether it leaves out the changes whose version is below that of their key. */
     default boolean comparesVersions() {

@@ -50,6 +50,7 @@ public final class ReturnedRows {
     /** Discards the rows of an earlier evaluation of the write. */
     public void startEvaluation(CutEvaluator cut, WriteMemoryPool.Reservation memory) {
         batches.clear();
+        replayedRows.clear();
         evaluation = new Evaluation(cut.compileExpressions(expressions), memory);
     }
 

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,19 +53,6 @@ public final class RowLoad implements KeyedStatement {
                     + updates.stream()
                             .mapToLong(update -> update.toChange().toReference().getSizeInBytes())
                             .sum();
-        }
-    }
-
-    private record StoredState(Function<RowKey, @Nullable RowReference> rows, Map<RowKey, Long> versions)
-            implements InputLookup {
-        @Override
-        public @Nullable RowReference apply(RowKey key) {
-            return rows.apply(key);
-        }
-
-        @Override
-        public @Nullable Long findVersion(RowKey key) {
-            return versions.get(key);
         }
     }
 
@@ -106,7 +92,7 @@ public final class RowLoad implements KeyedStatement {
                             (batchKeys, rows) -> evaluateKeys(
                                     cut,
                                     batchKeys,
-                                    new StoredState(
+                                    new VersionedInput(
                                             key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
                                             versions),
                                     output));
@@ -136,6 +122,11 @@ public final class RowLoad implements KeyedStatement {
     @Override
     public boolean readsOnlyOwnRows() {
         return true;
+    }
+
+    @Override
+    public boolean readsCurrentTime() {
+        return false;
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.RowValidator;
@@ -62,6 +63,11 @@ public final class StatementRows {
                                 : insert.onConflict());
             default -> withSource(command, source);
         };
+    }
+
+    static boolean readsCurrentTime(PlanNode plan) {
+        return Plans.containsNode(
+                plan, node -> Plans.getExpressions(node).stream().anyMatch(FunctionResolver::dependsOnStatement));
     }
 
     static UnaryOperator<Expression> createNonceBinder() {

@@ -84,6 +84,11 @@ final class UpdateOrDelete implements KeyedStatement {
     }
 
     @Override
+    public boolean readsCurrentTime() {
+        return StatementRows.readsCurrentTime(source);
+    }
+
+    @Override
     public boolean readsHiddenColumns() {
         return target.readsHiddenColumns();
     }

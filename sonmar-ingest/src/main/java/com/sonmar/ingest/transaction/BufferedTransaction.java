@@ -23,11 +23,13 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
+import com.sonmar.ingest.mutation.DefinitionCheck;
 import com.sonmar.ingest.mutation.ErasingWrite;
 import com.sonmar.ingest.mutation.PendingTables;
 import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.ingest.mutation.RowListEvaluator;
 import com.sonmar.ingest.mutation.RowLoad;
+import com.sonmar.ingest.mutation.StaleTimeException;
 import com.sonmar.ingest.mutation.StatementCombiner;
 import com.sonmar.ingest.mutation.StatementRows;
 import com.sonmar.log.CommitCondition;
@@ -72,8 +74,8 @@ final class BufferedTransaction implements WriteTransaction {
 
     private @Nullable CutEvaluator lastCut;
 
-    /** Evaluates the first step again at a fresh cut, if that is an UPDATE or DELETE of an append-only table. */
-    private @Nullable Runnable firstErasure;
+    /** Evaluates the first step again at a fresh cut, if that is a statement that depends on its target's rows. */
+    private @Nullable Runnable firstStatement;
 
     BufferedTransaction(
             WriteContext context,
@@ -120,13 +122,30 @@ final class BufferedTransaction implements WriteTransaction {
             }
         }
         if (stepCount == 0) {
-            firstErasure =
-                    isErasure(command) && transactionCut == null ? () -> add(command, options.withoutFreshCut()) : null;
+            firstStatement = (command.readsTargetRows()
+                                    || command instanceof WriteCommand.Insert insert && insert.onConflict() != null)
+                            && transactionCut == null
+                    ? () -> repeatStatement(command, options)
+                    : null;
         }
         lastCut = cut;
         stepCount++;
         isUsable = true;
         return history.getWrites().getLast().rowCount();
+    }
+
+    /** The plan is that of an earlier cut, so the names that it has read must still denote its tables and columns. */
+    private void repeatStatement(WriteCommand command, WriteOptions options) {
+        rollBackTo(0);
+        add(command, options.withoutFreshCut());
+        isUsable = false;
+        try (PinnedCut cut = context.getCuts().resolveRetainedCut(getLastReadCut())) {
+            command.listUsedColumns().stream()
+                    .filter(scan ->
+                            cut.getCatalog().findTable(scan.table().id()).isPresent())
+                    .forEach(scan ->
+                            DefinitionCheck.checkNames(cut.getCatalog(), scan.table(), scan.columns()::contains));
+        }
     }
 
     @Override
@@ -236,9 +255,25 @@ final class BufferedTransaction implements WriteTransaction {
         Supplier<CommitOutcome> commit = () -> new TransactionCommit(context, combiner, buffer, history, terms)
                 .commitWrites(permit, reportedWriteCount, isReplayForbidden);
         List<ErasureRequest> erasures = buffer.listErasures();
-        return erasures.isEmpty()
-                ? commit.get()
-                : commitErasures(erasures, reportedWriteCount == 0 && !isReplayForbidden && stepCount == 1, commit);
+        boolean isRepeatable = reportedWriteCount == 0 && !isReplayForbidden && stepCount == 1;
+        return erasures.isEmpty() ? commitRows(isRepeatable, commit) : commitErasures(erasures, isRepeatable, commit);
+    }
+
+    /** @param isRepeatable see {@link #commitErasures} */
+    private CommitOutcome commitRows(boolean isRepeatable, Supplier<CommitOutcome> commit) {
+        long deadlineNanos = System.nanoTime() + context.conflictTimeout().toNanos();
+        while (true) {
+            try {
+                return commit.get();
+            } catch (StaleTimeException e) {
+                if (!isRepeatable
+                        || System.nanoTime() - deadlineNanos > 0
+                        || !(firstStatement instanceof Runnable statement)) {
+                    throw e;
+                }
+                statement.run();
+            }
+        }
     }
 
     /** @param isRepeatable whether nothing depends on the result of the only statement, so that it may run again after a conflict */
@@ -255,12 +290,10 @@ final class BufferedTransaction implements WriteTransaction {
                 } catch (ErasureConflictException e) {
                     if (!isRepeatable
                             || attempt == MAX_ERASURE_ATTEMPT_COUNT
-                            || !(firstErasure instanceof Runnable statement)) {
+                            || !(firstStatement instanceof Runnable statement)) {
                         throw e;
                     }
-                    rollBackTo(0);
                     statement.run();
-                    isUsable = false;
                     erasure.setRequests(buffer.listErasures());
                 }
             }

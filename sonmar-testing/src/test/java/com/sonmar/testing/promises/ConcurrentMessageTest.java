@@ -101,6 +101,48 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", "9:90 19:90");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE target DROP n; ALTER TABLE target ADD n numeric(9)",
+                "ALTER TABLE target RENAME n TO m; ALTER TABLE target RENAME id TO n; ALTER TABLE target RENAME m TO id",
+                "ALTER TABLE target RENAME TO second_copy; CREATE TABLE target (id int, n bigint)"
+            })
+    void reloadKeepsNoRowThatWasWrittenForOtherNames(String change) throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + change);
+        second.execute(LIVE_INSERT);
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
+    }
+
+    @Test
+    void reloadThatAddsAColumnKeepsAConcurrentRow() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + "ALTER TABLE target ADD m int");
+        second.execute(LIVE_INSERT);
+        first.execute("COMMIT");
+        assertRows("target", "1:10:null 2:20:null");
+    }
+
+    /** The concurrent row would get the offset that the block has saved as its own row's. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(_offset) FROM first_copy",
+                "INSERT INTO source SELECT 1, max(_offset) FROM first_copy"
+            })
+    void blockThatReadsTheOffsetOfItsOwnRowFailsBesideAWrite(String read) throws SQLException {
+        second.execute("CREATE TABLE first_copy (id int) WITH (buckets = 1)");
+        String block = "BEGIN; INSERT INTO first_copy VALUES (1);" + read;
+        first.execute(block);
+        second.execute("INSERT INTO first_copy VALUES (2)");
+        first.assertFails("40001", "COMMIT");
+
+        first.execute(block + "; COMMIT");
+        assertRows("(SELECT _offset, id FROM first_copy) offsets", "0:2 1:1");
+    }
+
     @Test
     void reloadKeepsACopyOfAnUnchangedTable() throws SQLException {
         createAppendOnlyTables();
@@ -306,14 +348,18 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     /** The name source has the key 7 at every instant. */
-    @Test
-    void writeDoesNotReadTheLaterRowsOfASwappedOutTable() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO target SELECT id, 0 FROM source",
+                "CREATE TEMP TABLE ids AS SELECT id FROM source; INSERT INTO target SELECT id, 0 FROM ids"
+            })
+    void writeDoesNotReadTheLaterRowsOfASwappedOutTable(String copy) throws Exception {
         second.execute("CREATE TABLE second_copy AS SELECT 7 AS id; INSERT INTO source VALUES (7, 70)");
         loader.sendBytes(WireClient.createMessage('Q', """
                 BEGIN;
                 INSERT INTO target SELECT 1, count(*) FROM generate_series(1, 2000) a, generate_series(1, 3000) b WHERE md5((a + b)::text) = '';
-                INSERT INTO target SELECT id, 0 FROM source;
-                COMMIT"""));
+                """ + copy + "; COMMIT"));
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> !second.queryRows("SELECT 1 FROM pg_stat_activity WHERE query LIKE '%md' || '5(%'")
                         .isEmpty());
@@ -321,6 +367,32 @@ class ConcurrentMessageTest extends TwoSessionFixture {
                 "BEGIN; ALTER TABLE source RENAME TO first_copy; ALTER TABLE second_copy RENAME TO source; COMMIT");
         second.execute("DELETE FROM first_copy");
         assertRows("target", loader.readErrorFields().contains("C40001") ? "" : "1:0 7:0");
+    }
+
+    /** The concurrent change of its row makes the statement run again, at a cut at which its source has another name. */
+    @Test
+    void repeatedStatementDoesNotReadASwappedOutTable() throws Exception {
+        createAppendOnlyTables();
+        second.execute("CREATE TABLE second_copy AS SELECT 9 AS id; INSERT INTO source VALUES (9, 0)");
+        // Only pg_stat_activity can show that the DELETE has run, since a Flush would report its row count.
+        for (String sql :
+                List.of("DELETE FROM target WHERE id NOT IN (SELECT id FROM source) OR n = 90", "RESET TimeZone")) {
+            loader.sendBytes(WireClient.createMessage('P', "", sql, (short) 0));
+            loader.sendBytes(WireClient.createMessage('B', "", "", (short) 0, (short) 0, (short) 0));
+            loader.sendBytes(WireClient.createMessage('E', "", 0));
+        }
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !second.queryRows("SELECT 1 FROM pg_stat_activity WHERE query = 'RESET TimeZone'")
+                        .isEmpty());
+        second.execute("UPDATE target SET n = 91");
+        second.execute(
+                "BEGIN; ALTER TABLE source RENAME TO swapped; ALTER TABLE second_copy RENAME TO source; ALTER TABLE swapped RENAME TO second_copy; COMMIT");
+        second.execute("DELETE FROM second_copy");
+
+        loader.sendBytes(WireClient.createMessage('S'));
+
+        assertThat(loader.readErrorFields()).contains("C40001");
+        assertRows("target", "9:91");
     }
 
     private void startMessage(String sql) throws IOException {

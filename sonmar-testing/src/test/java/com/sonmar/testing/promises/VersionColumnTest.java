@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.DeletedKeys;
+import com.sonmar.testing.SqlClient;
 import java.io.StringReader;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The table option {@code version_column}, and {@code "_op": "update"}. */
@@ -85,6 +87,64 @@ class VersionColumnTest extends TwoSessionFixture {
         first.execute("TRUNCATE t; INSERT INTO t VALUES (3, 1, 'again', 'x')");
         first.execute("INSERT INTO t VALUES (4, 1, 'again', 'x')");
         assertRows("t", "3:1:again:x 4:1:again:x");
+    }
+
+    @Test
+    void doNothingInsertsTheFirstRowThatIsNotStale() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 5, 'a', 'x'), (2, 5, 'a', 'x'); DELETE FROM t");
+
+        first.execute("INSERT INTO t (id, v) VALUES (1, 3), (1, 9), (1, 10), (2, 3), (2, 4) ON CONFLICT DO NOTHING");
+
+        assertRows("(SELECT id, v FROM t) versions", "1:9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = n + 1, at = now() WHERE id = 1",
+                "INSERT INTO t VALUES (1, 0, now()) ON CONFLICT (id) DO UPDATE SET n = t.n + 1, at = excluded.at"
+            })
+    void concurrentIncrementsWithTheCurrentTimeAsVersionAllApply(String increment) throws SQLException {
+        first.execute(
+                "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int, at timestamptz) WITH (version_column = 'at')");
+        first.execute("INSERT INTO t VALUES (1, 0, now())");
+
+        TaskGroup.mapConcurrently(Collections.nCopies(40, increment), 8, sql -> {
+            try (SqlClient client = database.openSimpleQueryClient()) {
+                return client.execute(sql);
+            } catch (SQLException e) {
+                throw new AssertionError(e);
+            }
+        });
+
+        assertRows("(SELECT n FROM t) counter", "40");
+    }
+
+    /** The delete of key 3 is still in the log, and has a higher version than its expired row. */
+    @Test
+    void retentionKeepsTheVersionsOfExpiredKeys() throws SQLException {
+        first.execute("""
+                DROP TABLE t;
+                CREATE TABLE t (id int PRIMARY KEY, v int, day date) WITH (version_column = 'v', time_column = 'day', retention = '30 days');
+                INSERT INTO t SELECT id, 10, date '2020-01-01' FROM generate_series(1, 3) id; CALL sonmar.tier('t')""");
+        postEvents("t", JSON, "{\"_op\": \"delete\", \"id\": 3, \"v\": 20}");
+        first.execute("CALL sonmar.expire('t')");
+        assertRows("t", "");
+
+        first.execute("INSERT INTO t VALUES (1, 5, current_date), (2, 11, current_date), (3, 15, current_date)");
+
+        assertRows("(SELECT id, v FROM t) versions", "2:11");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a row has one version for all its columns", withExceptions = AssertionError.class)
+    void partialUpdatesOfDifferentColumnsApplyInAnyOrder() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"a\": \"A\"}");
+
+        assertRows("t", "1:3:A:B");
     }
 
     @Test
