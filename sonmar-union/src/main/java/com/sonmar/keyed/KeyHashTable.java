@@ -2,6 +2,7 @@ package com.sonmar.keyed;
 
 import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
+import java.util.function.LongFunction;
 
 /** An off-heap hash table from primary key to row number, with linear probing. Not thread-safe. */
 public final class KeyHashTable {
@@ -16,6 +17,11 @@ public final class KeyHashTable {
     private long capacity;
     private long entryCount;
     private long firstRetainedRow;
+
+    @FunctionalInterface
+    private interface EntryConsumer {
+        void acceptEntry(long first, long second, long row);
+    }
 
     KeyHashTable(long minCapacity, SpillableMemory memory) {
         this.minCapacity = minCapacity;
@@ -33,6 +39,19 @@ public final class KeyHashTable {
     /** Maps the key at {@code index} to {@code row}, after {@link #reserve}. Returns its previous row or {@link #ABSENT}. */
     public long put(KeyDigests keys, int index, long row) {
         return put(keys.first()[index], keys.getSecond(index), row);
+    }
+
+    long getEntryCount() {
+        return entryCount;
+    }
+
+    /** Adds each retained entry to the table that {@code targets} returns for its hash. The keys are as wide as {@code keys}. */
+    void copyEntries(KeyDigests keys, LongFunction<KeyHashTable> targets) {
+        forEachRetainedEntry(slots, (first, second, row) -> {
+            KeyHashTable target = targets.apply(KeyDigests.computeHash(first, second));
+            target.reserve(keys, 1);
+            target.put(first, second, row);
+        });
     }
 
     /** Returns a value for {@link ProbeBatch#loadedValues}. */
@@ -87,10 +106,14 @@ public final class KeyHashTable {
         slots = memory.allocateLongs(newCapacity * slotWidth);
         capacity = newCapacity;
         entryCount = 0;
-        for (long slot = 0; slot < oldEnd; slot += slotWidth) {
-            long row = oldSlots.getLong(slot) - 1;
+        forEachRetainedEntry(oldSlots, this::put);
+    }
+
+    private void forEachRetainedEntry(SpillableLongs source, EntryConsumer consumer) {
+        for (long slot = 0; slot < source.getLength(); slot += slotWidth) {
+            long row = source.getLong(slot) - 1;
             if (row >= firstRetainedRow) {
-                put(oldSlots.getLong(slot + 1), slotWidth == 2 ? 0 : oldSlots.getLong(slot + 2), row);
+                consumer.acceptEntry(source.getLong(slot + 1), slotWidth == 2 ? 0 : source.getLong(slot + 2), row);
             }
         }
     }

@@ -7,13 +7,19 @@ import java.util.Arrays;
 public final class PartitionedKeyIndex {
     private static final int PARTITION_COUNT = 64;
 
-    private final KeyHashTable[] partitions = new KeyHashTable[PARTITION_COUNT];
+    /** Up to this many keys share one partition, because a worker may have thousands of small tails. */
+    private static final int MAX_UNPARTITIONED_KEY_COUNT = 4096;
+
+    private static final int MIN_CAPACITY = 64;
+
+    private final SpillableMemory memory;
+    private KeyHashTable[] partitions;
 
     /** The index does not grow until it has about {@code expectedKeyCount} keys. */
     public PartitionedKeyIndex(long expectedKeyCount, SpillableMemory memory) {
-        long minCapacity = PARTITION_COUNT + expectedKeyCount * 3 / 2 / PARTITION_COUNT;
-        // Unequal initial sizes keep the partitions from growing at the same time.
-        Arrays.setAll(partitions, index -> new KeyHashTable(minCapacity + index * 3L / 2, memory));
+        this.memory = memory;
+        partitions = createPartitions(
+                expectedKeyCount <= MAX_UNPARTITIONED_KEY_COUNT ? 1 : PARTITION_COUNT, expectedKeyCount);
     }
 
     /**
@@ -21,6 +27,11 @@ public final class PartitionedKeyIndex {
      * {@link KeyHashTable#ABSENT}.
      */
     public long[] putKeys(KeyDigests keys, int start, int end, long firstRow) {
+        if (partitions.length == 1 && partitions[0].getEntryCount() + end - start > MAX_UNPARTITIONED_KEY_COUNT) {
+            KeyHashTable unpartitioned = partitions[0];
+            partitions = createPartitions(PARTITION_COUNT, MAX_UNPARTITIONED_KEY_COUNT);
+            unpartitioned.copyEntries(keys, this::getPartition);
+        }
         long[] previousRows = new long[end - start];
         ProbeBatch batch = new ProbeBatch(end - start);
         for (int first = 0; first < previousRows.length; first += ProbeBatch.CAPACITY) {
@@ -37,8 +48,16 @@ public final class PartitionedKeyIndex {
         return previousRows;
     }
 
+    private KeyHashTable[] createPartitions(int partitionCount, long expectedKeyCount) {
+        long minCapacity = MIN_CAPACITY + expectedKeyCount * 3 / 2 / partitionCount;
+        KeyHashTable[] created = new KeyHashTable[partitionCount];
+        // Unequal initial sizes keep the partitions from growing at the same time.
+        Arrays.setAll(created, index -> new KeyHashTable(minCapacity + index * 3L / 2, memory));
+        return created;
+    }
+
     private KeyHashTable getPartition(long hash) {
-        return partitions[(int) hash & PARTITION_COUNT - 1];
+        return partitions[(int) hash & partitions.length - 1];
     }
 
     public void releaseRowsBefore(long row) {

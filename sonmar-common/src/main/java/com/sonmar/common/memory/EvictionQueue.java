@@ -12,6 +12,8 @@ final class EvictionQueue {
     /** The native memory of evicted bytes, which the next collection frees unless a reader still has it. */
     private long evictedBytes;
 
+    private volatile long totalBytes;
+
     /** One evictable segment, from its allocation until it is freed. */
     static final class Entry {
         private final int byteCount;
@@ -26,11 +28,18 @@ final class EvictionQueue {
     synchronized void addEntry(Entry entry, SpillableBytes owner) {
         entry.owner = new WeakReference<>(owner);
         entries.add(entry);
+        totalBytes += entry.byteCount;
+    }
+
+    /** Returns the native memory of all entries, evicted ones too. */
+    long getTotalBytes() {
+        return totalBytes;
     }
 
     /** Records that the segment of {@code entry} has been freed. */
     synchronized void removeEntry(Entry entry) {
         entries.remove(entry);
+        totalBytes -= entry.byteCount;
         evictedBytes -= entry.isEvicted ? entry.byteCount : 0;
     }
 

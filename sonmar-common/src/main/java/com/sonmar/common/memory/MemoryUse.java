@@ -20,6 +20,8 @@ public enum MemoryUse {
     KEY_INDEXES("key index builds", 0.05, Duration.ofMinutes(10)),
     JSONB("jsonb values", 0.0625, Duration.ZERO),
 
+    /** The fixed cost of each tail and of each of its chunks. */
+    TAILS("tails", 0.25, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.
     QUERIES("queries", 1, Duration.ZERO),
     WRITES("writes", 1, Duration.ZERO),

@@ -34,6 +34,10 @@ final class NativeMemory {
         return budgetBytes;
     }
 
+    long getUnevictableBytes() {
+        return pool.getUsedBytes() - evictionQueue.getTotalBytes();
+    }
+
     NativePool getPool() {
         return pool;
     }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * array is freed by the garbage collector, so a reader can never see it disappear. See journal/spill-files.md. Thread-safe.
  */
 public final class SpillableMemory {
+    /** A quota applies once this part of the budget cannot be evicted. */
+    private static final double CONTENDED_FRACTION = 0.6;
+
     private final NativeMemory nativeMemory;
     private final SpillFiles files;
     private final Supplier<SpillPageCache> pageCache;
@@ -70,7 +73,10 @@ public final class SpillableMemory {
         return new SpillableMemory(this, quota, new SpillOwner(listener));
     }
 
-    /** Returns an allocator whose arrays that cannot be evicted take at most {@code fraction} of the budget, and files beyond it. */
+    /**
+     * Returns an allocator whose arrays that cannot be evicted go to files beyond {@code fraction} of the budget, unless the memory
+     * has little other use.
+     */
     public SpillableMemory withQuota(double fraction) {
         return new SpillableMemory(this, new Quota((long) (fraction * getBudgetBytes()), new AtomicLong()), owner);
     }
@@ -163,6 +169,7 @@ public final class SpillableMemory {
         }
         AtomicLong usedBytes = quota.usedBytes;
         MemorySegment segment = usedBytes.addAndGet(byteCount) <= quota.limitBytes
+                        || nativeMemory.getUnevictableBytes() + byteCount <= CONTENDED_FRACTION * getBudgetBytes()
                 ? nativeMemory.tryAllocate(byteCount, () -> usedBytes.addAndGet(-byteCount))
                 : null;
         if (segment == null) {

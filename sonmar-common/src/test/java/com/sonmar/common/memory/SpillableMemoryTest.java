@@ -59,12 +59,13 @@ class SpillableMemoryTest {
     }
 
     @Test
-    void spilledBytesReturnToMemoryThatHasBecomeFree() {
+    void bytesBeyondAQuotaAreInMemoryOnlyWhileThatIsFree() {
         SpillableMemory memory = new SpillableMemory(1_000_000, directory).withQuota(0.1);
-        byte[] bytes = createRandomBytes(60_000);
+        byte[] bytes = createRandomBytes(400_000);
         List<SpillableBytes> copies = new ArrayList<>();
         copies.add(memory.copyBytes(bytes, bytes.length, Placement.MEMORY));
         copies.add(memory.copyBytes(bytes, bytes.length, Placement.MEMORY));
+        assertThat(copies.getFirst().findResidentBytes() != null).isTrue();
         assertThat(copies.getLast().findResidentBytes()).isNull();
 
         copies.removeFirst();

@@ -4,6 +4,10 @@ import com.google.common.collect.MapMaker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.TableLogReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +21,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that all tails of a process use: their open chunks, the log's replies, and the entries that they are decoding. Thread-safe. */
+/** Bounds the heap that all tails of a process use: their fixed costs, their open chunks, the log's replies, and the entries that they are decoding. Thread-safe. */
 final class TailHeapBudget {
     private static final long HEAP_BYTES_PER_DECODER = 256 << 20;
 
@@ -28,6 +32,12 @@ final class TailHeapBudget {
     private static final long MAX_READ_COUNT = HeapLimit.TAIL_READS.getBytes() / (3L * TableLogReader.MAX_READ_BYTES);
 
     private static final Duration READ_QUEUE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A tail may grow to this many times the heap that remains, so the largest stop first. */
+    private static final int MAX_SHARE_TO_REMAINDER_RATIO = 4;
+
+    private final MemoryAccount account;
+    private volatile long fixedBytes;
 
     /** By shard, so that an unavailable shard does not delay the others. */
     private final ConcurrentMap<Integer, Semaphore> readers = new ConcurrentHashMap<>();
@@ -47,7 +57,27 @@ final class TailHeapBudget {
     private final AtomicLong openBytes = new AtomicLong();
 
     TailHeapBudget(long maxOpenBytes) {
+        this(maxOpenBytes, MemoryTree.PROCESS);
+    }
+
+    TailHeapBudget(long maxOpenBytes, MemoryTree tree) {
         this.maxOpenBytes = maxOpenBytes;
+        account = tree.getAccount(MemoryUse.TAILS);
+    }
+
+    /** Records the sum of {@link ShardTail#estimateFixedBytes}. One thread calls it. */
+    void setFixedBytes(long totalBytes) {
+        account.addBytes(totalBytes - fixedBytes);
+        fixedBytes = totalBytes;
+    }
+
+    /** Throws SQLSTATE 53000 if a tail of {@code table} whose fixed cost is {@code tailBytes} may not grow. */
+    void checkGrowth(TableDefinition table, long tailBytes) {
+        if (tailBytes / MAX_SHARE_TO_REMAINDER_RATIO > account.getLimitBytes() - Math.max(fixedBytes, tailBytes)) {
+            throw SqlState.INSUFFICIENT_RESOURCES.toException(
+                    "the tail of table %s cannot grow: this worker's tails take %d of their %d bytes of heap; let tiering catch up, or add workers",
+                    table.name(), Math.max(fixedBytes, tailBytes), account.getLimitBytes());
+        }
     }
 
     /** Waits for a permit, and runs {@code step}, which reads the log of {@code shard}. The caller holds no tail's lock. */

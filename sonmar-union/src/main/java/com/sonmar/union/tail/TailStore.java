@@ -144,7 +144,7 @@ public final class TailStore {
         return lastQueryNanosByTable.containsKey(tableId);
     }
 
-    /** Drops the tails that nobody has asked for within {@code idleTimeout}. Open views stay readable. */
+    /** Drops the tails that nobody has asked for within {@code idleTimeout}, and counts the heap of the others. Open views stay readable. */
     public void evictIdleTails(Duration idleTimeout) {
         long now = System.nanoTime();
         lastQueryNanosByTable.values().removeIf(queryNanos -> now - queryNanos >= idleTimeout.toNanos());
@@ -157,6 +157,10 @@ public final class TailStore {
                 return retained.isEmpty() ? null : retained;
             });
         }
+        heapBudget.setFixedBytes(entriesByKey.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(entry -> entry.tail.estimateFixedBytes())
+                .sum());
     }
 
     /** Prefers the tail that has read furthest, so that older ones fall idle. */

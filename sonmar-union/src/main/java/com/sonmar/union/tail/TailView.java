@@ -48,6 +48,10 @@ public final class TailView implements KeyChangeLog {
         return range;
     }
 
+    int getSealedChunkCount() {
+        return sealedChunks.size();
+    }
+
     /** Returns whether {@link #narrow} accepts {@code other}. */
     public boolean contains(LogRange other) {
         return other.shard() == range.shard() && other.start() >= range.start() && other.end() <= range.end();

@@ -2,11 +2,15 @@ package com.sonmar.union.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
@@ -113,6 +117,43 @@ class TailHeapBudgetTest {
                     budget.recordChange(tail, 1);
                     budget.enforceLimit();
                 }));
+    }
+
+    @Test
+    void smallKeyedTailTakesAFewKilobytes() {
+        TableDefinition table = createTable(1, 2);
+        SpillableMemory memory = new SpillableMemory(1 << 24, spillDirectory);
+        ShardTail tail = new ShardTail(table, 0, 0, new long[1], log, memory, new TailHeapBudget(Long.MAX_VALUE));
+        appendEntry(table, LongStream.range(0, 40).toArray(), 1);
+
+        tail.readUpTo(appendEntry(table, LongStream.range(0, 10).toArray(), 2));
+
+        assertThat(memory.getNativeBytes()).isBetween(1L, 4096L);
+    }
+
+    @Test
+    void tailsStopGrowingAtTheLimitOfTheirFixedCostsAndTheLargestFirst() {
+        MemoryTree tree = new MemoryTree(64 << 20);
+        MemoryAccount account = tree.getAccount(MemoryUse.TAILS);
+        // Each entry becomes a chunk.
+        TailHeapBudget budget = new TailHeapBudget(0, tree);
+        SpillableMemory memory = new SpillableMemory(1 << 24, spillDirectory);
+        TableDefinition large = createTable(1, 2);
+        TableDefinition small = createTable(2, 2);
+        ShardTail largeTail = new ShardTail(large, 0, 0, new long[1], log, memory, budget);
+        for (long key = 0; key < 50; key++) {
+            largeTail.readUpTo(appendEntry(large, new long[] {key}, 1));
+        }
+        long end = appendEntry(large, new long[] {0}, 2);
+
+        budget.setFixedBytes(account.getLimitBytes() - 10_000);
+
+        assertThat(account.getUsedBytes()).isEqualTo(account.getLimitBytes() - 10_000);
+        assertThatThrownBy(() -> largeTail.readUpTo(end)).hasMessageContaining("the tail of table t1 cannot grow");
+        new ShardTail(small, 0, 0, new long[1], log, memory, budget).readUpTo(appendEntry(small, new long[] {0}, 1));
+        budget.setFixedBytes(0);
+        largeTail.readUpTo(end);
+        assertThat(largeTail.getView().getRuns(ScanBounds.ALL)).hasSize(51);
     }
 
     private static TableDefinition createTable(int id, int columnCount) {
