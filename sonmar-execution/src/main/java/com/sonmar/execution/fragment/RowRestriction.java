@@ -30,14 +30,9 @@ public record RowRestriction(List<Expression> conjuncts, List<Expression> timeId
                         Expressions.getChildren(fragmentConjuncts.get(markerIndex)));
     }
 
-    /** Returns whether {@code expression} only reads and compares values, so that it cannot fail and its result is no larger than they are. */
+    /** Like {@link FunctionResolver#isLeakproof}, for an expression that may be the marker. */
     public static boolean isLeakproof(Expression expression) {
-        return isMarker(expression)
-                || (!Expressions.anyMatch(
-                                expression,
-                                node -> node instanceof Expression.Case
-                                        || (node instanceof Expression.Call && ComparisonOperator.find(node) == null))
-                        && !FunctionResolver.canFail(expression));
+        return isMarker(expression) || FunctionResolver.isLeakproof(expression);
     }
 
     public List<Expression> listMarkedConjuncts() {

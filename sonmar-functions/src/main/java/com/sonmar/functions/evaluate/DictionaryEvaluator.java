@@ -66,7 +66,7 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
         return columnKind == TypeKind.TEXT || columnKind == TypeKind.VARCHAR || columnKind == TypeKind.BYTEA;
     }
 
-    /** Implements {@link RowFilters.BatchFilter} for a predicate that cannot fail, and may therefore see unused entries. */
+    /** Implements {@link RowFilters.BatchFilter} for a leakproof predicate, which may see the entries of rows that a filter has removed. */
     int selectRows(Batch batch, int count, int[] selected) {
         Vector column = batch.getColumn(columnIndex);
         if (!(column instanceof DictionaryVector encoded)

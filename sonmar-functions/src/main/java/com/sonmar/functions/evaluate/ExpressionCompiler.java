@@ -86,7 +86,7 @@ public final class ExpressionCompiler {
         Evaluator evaluator = createEvaluator(predicate);
         return evaluator instanceof DictionaryEvaluator dictionaryEvaluator
                         && dictionaryEvaluator.canEvaluateUnusedEntries()
-                        && !FunctionResolver.canFail(predicate)
+                        && FunctionResolver.isLeakproof(predicate)
                 ? RowFilters.selectAmongAll(dictionaryEvaluator::selectRows)
                 : RowFilters.selectTrue(new SplittingEvaluator(DataType.BOOLEAN, evaluator));
     }

@@ -1,5 +1,6 @@
 package com.sonmar.functions.resolve;
 
+import com.sonmar.functions.scalar.ComparisonOperator;
 import com.google.common.base.CharMatcher;
 import com.sonmar.common.collect.MemoizedFunction;
 import com.sonmar.common.collect.Transforms;
@@ -117,6 +118,18 @@ public final class FunctionResolver {
             case Expression.Cast cast -> Casts.canFail(cast.operand().type(), cast.type());
             default -> false;
         });
+    }
+
+    /**
+     * Returns whether {@code expression} only reads and compares values, so that it may be evaluated on those that the user must not
+     * see. Any other function can reveal one at least by running out of memory.
+     */
+    public static boolean isLeakproof(Expression expression) {
+        return !Expressions.anyMatch(
+                        expression,
+                        node -> node instanceof Expression.Case
+                                || (node instanceof Expression.Call && ComparisonOperator.find(node) == null))
+                && !canFail(expression);
     }
 
     private static ScalarFunction selectOverload(String name, List<DataType> types) {

@@ -1,5 +1,6 @@
 package com.sonmar.testing.gateway;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -123,6 +124,16 @@ class SecurityBarrierTest {
                     reader,
                     "SELECT store, count(*), sum(divisor) FROM recent_toxic WHERE t > now() - interval '1 day' AND body <> '' GROUP BY 1",
                     "a view was refreshed");
+        }
+    }
+
+    /** A batch of visible rows keeps the dictionary of its file, which has the hidden values too. */
+    @Test
+    void unusedDictionaryEntryExceedsNoMemoryLimit() throws SQLException {
+        String text = String.join(" || ", Collections.nCopies(100, "CASE WHEN body = 'secret' THEN repeat('x', 1000000) END"));
+        try (SqlClient reader = openClient("north")) {
+            reader.execute("SET sonmar.cache = off");
+            assertThat(reader.queryValue("SELECT count(*) FROM recent_toxic WHERE length(" + text + ") > 0")).isEqualTo("0");
         }
     }
 
