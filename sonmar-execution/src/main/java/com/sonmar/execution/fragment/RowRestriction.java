@@ -6,7 +6,6 @@ import com.sonmar.execution.Lists;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.List;
 
 /**

@@ -1,6 +1,5 @@
 package com.sonmar.functions.resolve;
 
-import com.sonmar.functions.scalar.ComparisonOperator;
 import com.google.common.base.CharMatcher;
 import com.sonmar.common.collect.MemoizedFunction;
 import com.sonmar.common.collect.Transforms;
@@ -12,6 +11,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.Casts;
+import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.scalar.FunctionRegistry;
 import com.sonmar.functions.scalar.ScalarFunction;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;

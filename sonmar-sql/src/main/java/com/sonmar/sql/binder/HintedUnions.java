@@ -7,6 +7,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.algebra.PlanSignatures;
 import com.sonmar.sql.algebra.Relation;
+import com.sonmar.sql.algebra.ValueNormalizer;
 import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryNode;
 import java.util.Collections;
@@ -80,7 +81,9 @@ final class HintedUnions {
                         offset,
                         plan,
                         Suppliers.memoize(() -> Stream.concat(
-                                        plans.stream().map(signatures::computeSignature),
+                                        plans.stream()
+                                                .flatMap(each -> Stream.of(each, ValueNormalizer.normalizePlan(each)))
+                                                .map(signatures::computeSignature),
                                         subqueries.stream().flatMap(subquery -> subquery.signatures().get().stream()))
                                 .distinct()
                                 .toList())));

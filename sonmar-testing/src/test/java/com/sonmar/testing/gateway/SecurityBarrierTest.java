@@ -1,6 +1,5 @@
 package com.sonmar.testing.gateway;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -130,10 +129,15 @@ class SecurityBarrierTest {
     /** A batch of visible rows keeps the dictionary of its file, which has the hidden values too. */
     @Test
     void unusedDictionaryEntryExceedsNoMemoryLimit() throws SQLException {
-        String text = String.join(" || ", Collections.nCopies(100, "CASE WHEN body = 'secret' THEN repeat('x', 1000000) END"));
+        // Each level doubles the escapes.
+        String text = "'\"'";
+        for (int level = 0; level < 26; level++) {
+            text = "CASE WHEN body = 'secret' THEN ARRAY[" + text + "]::text END";
+        }
         try (SqlClient reader = openClient("north")) {
             reader.execute("SET sonmar.cache = off");
-            assertThat(reader.queryValue("SELECT count(*) FROM recent_toxic WHERE length(" + text + ") > 0")).isEqualTo("0");
+            assertThat(reader.queryValue("SELECT count(*) FROM recent_toxic WHERE length(" + text + ") > 0"))
+                    .isEqualTo("0");
         }
     }
 

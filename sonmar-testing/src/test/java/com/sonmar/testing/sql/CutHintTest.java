@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** A hint is honored where it stands, or refused. Each table has one row at the cut "old", which {@code @} selects, and two now. */
@@ -66,6 +67,8 @@ class CutHintTest {
                 "SELECT @ e.id FROM e LEFT JOIN f ON e.id = f.id UNION SELECT e.id FROM f LEFT JOIN e ON e.id = f.id",
                 "SELECT @ (SELECT count(*) FROM e) UNION SELECT (SELECT count(*) FROM f)",
                 "WITH a AS (SELECT min(id) FROM e), b AS (SELECT max(id) FROM e) SELECT @ * FROM a UNION TABLE b",
+                "SELECT @ id FROM e WHERE id >= 0 UNION SELECT id FROM e WHERE id >= 1 UNION SELECT id FROM e WHERE id <> 0",
+                "SELECT @ id FROM v WHERE now > date_trunc('day', now()) UNION SELECT id FROM v WHERE now > date_trunc('month', now())",
                 "SELECT @ 1 FROM generate_series(1, 2) UNION SELECT 1 FROM generate_series(1, 2)",
                 "SELECT @ id FROM e UNION SELECT id FROM f UNION SELECT @ id FROM e",
                 "/*+++ a banner +++*/ SELECT /*+ CUT ( 'old' ) */ count(*) FROM e"
@@ -113,6 +116,11 @@ class CutHintTest {
                 "SELECT @ count(*) FROM e a WHERE a.id > 0 AND id < 9 UNION ALL SELECT count(*) FROM e WHERE (9 > id) AND id > 0",
                 "SELECT @ count(*) FROM e JOIN f ON e.id = f.id UNION ALL SELECT count(*) FROM f x, e y WHERE x.id = y.id",
                 "SELECT @ * FROM e UNION ALL TABLE e",
+                "SELECT @ count(*) FROM e WHERE id > 0 UNION ALL SELECT count(*) FROM e WHERE id >= 1",
+                "SELECT @ count(*) FROM e WHERE id IN (3, 1, 2) UNION ALL SELECT count(*) FROM e WHERE id BETWEEN 0.5 AND 1 + 2",
+                "SELECT @ count(*) FROM e WHERE id <> 0 AND id > -1 UNION ALL SELECT count(*) FROM e WHERE NOT (id = 0 OR id < 0)",
+                "SELECT @ 1 FROM e WHERE id::text IN ('1', '2') UNION ALL SELECT 2 FROM e WHERE id::text = '2' OR id::text = '1'",
+                "SELECT @ 1 FROM v WHERE now > now() - interval '1 day' UNION ALL SELECT 2 FROM v WHERE now > now() - interval '24 hours'",
                 "SELECT @ id FROM e UNION SELECT id FROM f UNION ALL SELECT x FROM e t (x)",
                 "SELECT @ count(*) FROM e UNION ALL SELECT max(id) FROM (SELECT * FROM e) t",
                 "SELECT @ count(*) FROM e UNION ALL SELECT count(*) FROM v",
@@ -134,6 +142,14 @@ class CutHintTest {
         // The plan of the query without its hint is cached first.
         client.execute(template.replace("@", ""));
         client.assertFails("0A000", insertHint(template));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the equivalence of two conditions is undecidable", withExceptions = AssertionError.class)
+    void refusesOperandThatIsEquivalentOnlyByArithmetic() throws SQLException {
+        client.assertFails(
+                "0A000",
+                insertHint("SELECT @ count(*) FROM e WHERE id > 0 UNION ALL SELECT count(*) FROM e WHERE id * 2 > 0"));
     }
 
     @ParameterizedTest
