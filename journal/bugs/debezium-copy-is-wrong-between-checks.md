@@ -6,7 +6,7 @@
 - **Fix:** The third failed check in a row is the task's `error`, and so an alert, until one succeeds. The lookup converts the bytes of an unknown type to its text. The check refuses the other keys that it cannot look up:
   bit strings, and a `time` or `bytea` that is copied as another type.
 - **Cost:** `lag` is NULL while that `error` lasts.
-- **Test:** `UpstreamCheckTest.aConnectorThatDoesNotAnswerIsAnErrorUntilItDoes`, `aKeyOfAnUnknownTypeIsLookedUp` and `aTableThatLosesChangesIsNamed`.
+- **Test:** `UpstreamCheckTest.aConnectorThatDoesNotAnswerOrRunIsAnErrorUntilItDoes`, `aKeyOfAnUnknownTypeIsLookedUp` and `aTableThatLosesChangesIsNamed`.
 
 ## What remains
 

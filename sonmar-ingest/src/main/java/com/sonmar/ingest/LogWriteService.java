@@ -28,10 +28,12 @@ public final class LogWriteService implements WriteService {
     private final TransactionFactory transactions;
     private final WriteMemoryPool memory;
     private final WriteAdmission admission;
-    private final long maxStreamBytes;
 
     /** A share of the memory of all writes. */
     public interface MemoryReservation extends AutoCloseable {
+        /** Begins a transaction whose memory is a part of this reservation. Two reservations of one write could wait for each other. */
+        WriteTransaction beginTransaction();
+
         @Override
         void close();
     }
@@ -46,7 +48,6 @@ public final class LogWriteService implements WriteService {
         transactions = new TransactionFactory(new EvaluationServices(log, cuts, queries, encoders), eraser, settings);
         memory = new WriteMemoryPool(settings);
         admission = new WriteAdmission(settings, System::nanoTime);
-        maxStreamBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), HeapLimit.WRITE_REQUEST.getBytes());
     }
 
     /** Returns the number of writes that wait for a core, for memory or for the log. */
@@ -80,11 +81,22 @@ public final class LogWriteService implements WriteService {
         return transactions.findOutcome(key);
     }
 
-    /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. */
-    public MemoryReservation reserveMemory(long byteCount) {
-        WriteMemoryPool.Reservation reservation = memory.createReservation(admission.createPermit());
-        reservation.reserve(Math.min(byteCount, maxStreamBytes));
-        return reservation::close;
+    /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. {@code waitForCommit} waits for the previous batch. */
+    public MemoryReservation reserveMemory(long byteCount, Runnable waitForCommit) {
+        WriteAdmission.Permit permit = admission.createPermit();
+        WriteMemoryPool.Reservation reservation = memory.createReservation(permit);
+        reservation.reserveInput(byteCount, waitForCommit);
+        return new MemoryReservation() {
+            @Override
+            public WriteTransaction beginTransaction() {
+                return transactions.beginTransaction(permit, reservation.createChild());
+            }
+
+            @Override
+            public void close() {
+                reservation.close();
+            }
+        };
     }
 
     @Override

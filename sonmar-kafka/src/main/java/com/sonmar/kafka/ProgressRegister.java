@@ -99,7 +99,12 @@ public final class ProgressRegister {
 
     /** Stores {@code writes} and {@code progress}, or neither. SQLSTATE 40001 means that the task must read its progress and the catalog again. */
     void commitRows(TaskProgress progress, List<WriteCommand.Rows> writes) {
-        try (WriteTransaction transaction = services.writer().beginTransaction()) {
+        commitRows(services.writer().beginTransaction(), progress, writes);
+    }
+
+    /** Does the same in {@code transaction}, and closes that. */
+    void commitRows(WriteTransaction transaction, TaskProgress progress, List<WriteCommand.Rows> writes) {
+        try (transaction) {
             writes.stream()
                     .filter(write -> !write.batches().isEmpty())
                     .forEach(write -> transaction.add(write, WRITE_OPTIONS));

@@ -123,7 +123,8 @@ final class RecordCopier implements AutoCloseable {
         long byteCount = records.stream()
                 .mapToLong(record -> BoundedConsumer.getSizeInBytes(record) + layout.getFixedRowBytes())
                 .sum();
-        LogWriteService.MemoryReservation memory = services.writer().reserveMemory(ROW_COPY_COUNT * byteCount);
+        LogWriteService.MemoryReservation memory =
+                services.writer().reserveMemory(ROW_COPY_COUNT * byteCount, this::waitForCommit);
         try {
             startCommit(records, layout, memory);
         } catch (RuntimeException e) {
@@ -193,6 +194,7 @@ final class RecordCopier implements AutoCloseable {
             lastCommit = commitThread.submit(() -> {
                 try (memory) {
                     register.commitRows(
+                            memory.beginTransaction(),
                             next,
                             List.of(
                                     new WriteCommand.Rows(layout.table(), batch.rows()),

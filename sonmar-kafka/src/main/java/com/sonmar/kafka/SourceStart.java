@@ -2,6 +2,7 @@ package com.sonmar.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.RangeReader;
 import com.sonmar.kafka.client.SourceOptions;
@@ -29,6 +30,15 @@ record SourceStart(
         try (TopicInspector inspector = new TopicInspector(clients)) {
             TopicInspector.Topic topic = inspector.describeTopic();
             Map<Integer, OffsetAndMetadata> positions = inspector.readStartPositions(topic);
+            if (options.isDebezium()
+                    && !options.startsAtLatest()
+                    && options.getStartOffsets().isEmpty()
+                    && positions.values().stream().anyMatch(position -> position.offset() > 0)) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "the first events of %s were deleted, so the table would lack rows; set start = 'latest' and take a new snapshot,"
+                                + " or give start the offsets of a snapshot, or of the changes after the table's rows",
+                        options);
+            }
             if (!options.startsAtLatest()
                     && options.getStartOffsets().values().stream().allMatch(offset -> offset == 0)) {
                 // A source that reads the whole topic needs no tombstone from before its first read.

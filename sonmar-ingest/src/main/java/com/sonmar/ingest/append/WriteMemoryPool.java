@@ -88,6 +88,9 @@ public final class WriteMemoryPool {
         private final Thread owner = Thread.currentThread();
         private long heldBytes;
 
+        /** The part of {@link #heldBytes} that does not count towards the request limit. */
+        private long exemptBytes;
+
         private Reservation(Consumer<Runnable> waitRunner, @Nullable Reservation parent) {
             this.waitRunner = waitRunner;
             this.parent = parent;
@@ -108,12 +111,12 @@ public final class WriteMemoryPool {
                 heldBytes += bytes;
                 return;
             }
-            if (bytes > maxRequestBytes - heldBytes) {
+            if (bytes - exemptBytes > maxRequestBytes - heldBytes) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                         "the write needs more than %d bytes of memory (%s, or its share of the heap); split it into smaller writes",
                         maxRequestBytes, IngestSettings.MAX_REQUEST_SIZE.key());
             }
-            if (!tryReserve(bytes)) {
+            if (!tryReserve(bytes, true)) {
                 waitRunner.accept(() -> tree.runBlockedWrite(() -> waitForMemory(bytes)));
             }
             if (largeRequest == this) {
@@ -126,6 +129,21 @@ public final class WriteMemoryPool {
                             heldBytes + bytes, tree.getUsedBytes());
                 }
             }
+        }
+
+        /**
+         * Reserves the input of a request, which leaves the whole request limit to its later reservations.
+         *
+         * @param waitForPredecessor returns once no request is in progress that this one will wait for. Such a request may need to leave the
+         *     shared pool, so this one must not do that before.
+         */
+        public void reserveInput(long bytes, Runnable waitForPredecessor) {
+            long inputBytes = Math.min(bytes, maxRequestBytes);
+            if (!tryReserve(inputBytes, false)) {
+                waitForPredecessor.run();
+                reserve(inputBytes);
+            }
+            exemptBytes = inputBytes;
         }
 
         public void release(long bytes) {
@@ -165,10 +183,10 @@ public final class WriteMemoryPool {
             releaseAll();
         }
 
-        private boolean tryReserve(long bytes) {
+        private boolean tryReserve(long bytes, boolean mayLeavePool) {
             synchronized (WriteMemoryPool.this) {
                 if (largeRequest != this && !fitsPool(bytes)) {
-                    if (largeRequest != null) {
+                    if (largeRequest != null || !mayLeavePool) {
                         return false;
                     }
                     largeRequest = this;
@@ -189,7 +207,7 @@ public final class WriteMemoryPool {
         }
 
         private void waitForMemory(long bytes) {
-            if (!tree.waitForGrant(() -> tryReserve(bytes), timeout)) {
+            if (!tree.waitForGrant(() -> tryReserve(bytes, true), timeout)) {
                 throw SqlState.OUT_OF_MEMORY.toException(
                         "other writes held the gateway's %d bytes of %s for %d ms; retry later",
                         poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());

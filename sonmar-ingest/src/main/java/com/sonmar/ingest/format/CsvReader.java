@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvReader implements RowReader {
     private static final String SEPARATORS = ",;\t|";
+    private static final Set<TypeKind> STRING_KINDS = EnumSet.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BYTEA);
     private static final int MAX_TITLE_LINE_COUNT = 10;
     private static final CopyOptions OPTIONS = CopyOptions.parse(Map.of("format", "csv"));
     private static final Pattern GROUPED_THOUSANDS = Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
@@ -152,8 +155,8 @@ final class CsvReader implements RowReader {
         int field = fields[index];
         int start = tokenizer.getStart(index);
         int end = tokenizer.getEnd(index);
-        TypeKind kind = field < 0 ? TypeKind.UNKNOWN : assembler.getType(field).kind();
-        if (start == end && kind != TypeKind.TEXT && kind != TypeKind.VARCHAR && kind != TypeKind.BYTEA) {
+        TypeKind kind = getKind(index);
+        if (start == end && !STRING_KINDS.contains(kind)) {
             // A writer that quotes every field writes a missing number or date as "".
             return;
         }
@@ -196,14 +199,30 @@ final class CsvReader implements RowReader {
         }
     }
 
+    /** A quoted empty field is a string, unless another one of the row shows that the writer quotes missing values too. */
     private boolean isBlankRecord() {
-        for (int index = 0; index < tokenizer.getFieldCount(); index++) {
-            if (!tokenizer.isNull(index)) {
-                return tokenizer.getFieldCount() == 1
-                        && fields.length > 1
-                        && tokenizer.getText(0).isBlank();
-            }
+        if (tokenizer.getFieldCount() == 1 && fields.length > 1) {
+            return tokenizer.isNull(0) || tokenizer.getText(0).isBlank();
         }
-        return true;
+        boolean hasEmptyString = false;
+        boolean quotesMissingValues = false;
+        for (int index = 0; index < tokenizer.getFieldCount(); index++) {
+            if (tokenizer.isNull(index)) {
+                continue;
+            }
+            if (tokenizer.getStart(index) < tokenizer.getEnd(index)) {
+                return false;
+            }
+            boolean isString = STRING_KINDS.contains(getKind(index));
+            hasEmptyString |= isString;
+            quotesMissingValues |= !isString;
+        }
+        return quotesMissingValues || !hasEmptyString;
+    }
+
+    private TypeKind getKind(int index) {
+        return index >= fields.length || fields[index] < 0
+                ? TypeKind.UNKNOWN
+                : assembler.getType(fields[index]).kind();
     }
 }

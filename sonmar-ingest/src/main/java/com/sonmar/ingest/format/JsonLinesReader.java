@@ -150,8 +150,8 @@ final class JsonLinesReader implements RowReader {
             byte[] document = token == JsonToken.VALUE_EMBEDDED_OBJECT ? parser.getBinaryValue() : copyDocument(field);
             assembler.appendText(field, document, 0, document.length);
         } else if (token == JsonToken.START_ARRAY && type.elementType() instanceof DataType elementType) {
-            byte[] literal = readArrayLiteral(field, elementType).getBytes(StandardCharsets.UTF_8);
-            assembler.appendText(field, literal, 0, literal.length);
+            byte[] literal = encodeText(field, readArrayLiteral(field, elementType));
+            assembler.appendUnambiguousText(field, literal, 0, literal.length);
         } else if (!isAccepted(type.kind(), token)) {
             throw assembler.toValueError(
                     SqlState.INVALID_TEXT_REPRESENTATION,
@@ -245,13 +245,16 @@ final class JsonLinesReader implements RowReader {
         if (combinedBits < 0x80) {
             return length;
         }
-        String text = parser.getText();
+        valueBytes = encodeText(field, parser.getText());
+        return valueBytes.length;
+    }
+
+    private byte[] encodeText(int field, String text) {
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
             throw assembler.toValueError(
                     SqlState.CHARACTER_NOT_IN_REPERTOIRE, field, text, "the string has an unpaired Unicode surrogate");
         }
-        valueBytes = text.getBytes(StandardCharsets.UTF_8);
-        return valueBytes.length;
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 
     /** Returns the text of the value that starts at the current token, with its numbers as they are written. */

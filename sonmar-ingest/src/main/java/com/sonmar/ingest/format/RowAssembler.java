@@ -22,8 +22,10 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,11 @@ final class RowAssembler {
             .toList();
     private static final byte[] DELETE_OPERATION = "delete".getBytes(StandardCharsets.UTF_8);
     private static final byte[] UPDATE_OPERATION = "update".getBytes(StandardCharsets.UTF_8);
+
+    /** An abbreviation after the time, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
+    private static final Pattern PREFIXED_OFFSET =
+            Pattern.compile("(?i):\\d\\d[\\d.]*+\\s*+(?:[ap]m\\s++)?+[a-z]++[+-][0:]*+[1-9]");
+
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;
     private static final int MAX_QUOTED_LENGTH = 100;
@@ -179,7 +186,7 @@ final class RowAssembler {
         }
     }
 
-    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style. */
+    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style, and a zone such as GMT+1. */
     void appendUnambiguousText(int field, byte[] data, int start, int end) {
         if (field != OPERATION_FIELD && hasDate(types[field]) && startsWithDayOrMonth(data, start, end)) {
             throw toValueError(
@@ -187,6 +194,13 @@ final class RowAssembler {
                     field,
                     Utf8.decode(data, start, end),
                     "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
+        }
+        if (field != OPERATION_FIELD && hasTimeZone(types[field]) && hasPrefixedOffset(data, start, end)) {
+            throw toValueError(
+                    SqlState.INVALID_DATETIME_FORMAT,
+                    field,
+                    Utf8.decode(data, start, end),
+                    "an offset after a zone's name is east of UTC for Java and JavaScript, but west of it for POSIX; write only the offset, as in +01:00");
         }
         appendText(field, data, start, end);
     }
@@ -357,6 +371,19 @@ final class RowAssembler {
 
     private static boolean hasDate(DataType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    private static boolean hasTimeZone(DataType type) {
+        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    private static boolean hasPrefixedOffset(byte[] data, int start, int end) {
+        for (int index = start + 1; index < end; index++) {
+            if ((data[index] == '+' || data[index] == '-') && data[index - 1] >= 'A') {
+                return PREFIXED_OFFSET.matcher(Utf8.decode(data, start, end)).find();
+            }
+        }
+        return false;
     }
 
     /** Returns whether the text starts with one or two digits, a separator and another digit. */

@@ -33,6 +33,11 @@ class CsvReaderTest {
     }
 
     @Test
+    void skipsAnEmptyRowOfAWriterThatQuotesEveryField() throws IOException {
+        assertThat(readRows(CSV, "id,name\n\"\",\"\"\n,\"\"\n\"1\",\"\"\n")).containsExactly("name=", "id=1 name=");
+    }
+
+    @Test
     void readsRecordsThatCrossBufferBoundaries() throws IOException {
         Random random = new Random(1);
         StringBuilder text = new StringBuilder("name,id\r\n");

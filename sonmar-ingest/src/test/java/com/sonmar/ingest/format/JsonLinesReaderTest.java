@@ -3,14 +3,20 @@ package com.sonmar.ingest.format;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesReaderTest {
@@ -28,6 +34,31 @@ class JsonLinesReaderTest {
                         "id=7 amount=9007199254740993.01 at=2024-05-01 08:00:00.000001+00",
                         "name=é\n amount=0.10 details={\"a\": \"x\", \"b\": [1.10, null]}",
                         "delete id=1 details=5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"at": "2024-03-04 10:00:00 GMT+01:00"}     | write only the offset
+            {"at": "2024-03-04 10:00:00.5 pm utc-1"}    | write only the offset
+            {"times": ["2024-03-04 10:00 UTC+00:30"]}   | write only the offset
+            {"tags": ["a", "\\ud83d"]}                  | unpaired Unicode surrogate
+            """)
+    void refusesAValueThatWouldBeMisread(String text, String expectedMessage) {
+        TableDefinition table = ReaderFixture.TABLE.withColumns(List.of(
+                new Column(1, "at", DataType.TIMESTAMPTZ, true),
+                new Column(2, "times", DataType.ofArray(DataType.TIMESTAMPTZ), true),
+                new Column(3, "tags", DataType.ofArray(DataType.TEXT), true)));
+        InputStream input = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+        assertThatThrownBy(
+                        () -> RowReader.open(JSON, input, table, "UTC", _ -> {}).readNext())
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"2024-03-04 10:00:00 GMT+00:00", "2024-03-04 09:00:00 Etc/GMT+1", "2024-Mar-04 11:00 am +01"})
+    void readsAZoneWithOneMeaning(String time) throws IOException {
+        assertThat(readRows(JSON, "{\"at\": \"" + time + "\"}")).containsExactly("at=2024-03-04 10:00:00+00");
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,6 +54,13 @@ class DebeziumCheckTest extends KafkaFixture {
             try (exchange) {
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write(SETTINGS.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        connect.createContext("/connectors/shop/status", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("""
+                        {"connector": {"state": "RUNNING"}, "tasks": [{"state": "RUNNING"}]}""".getBytes(StandardCharsets.UTF_8));
             }
         });
         connect.start();
@@ -94,6 +103,32 @@ class DebeziumCheckTest extends KafkaFixture {
         createSource("rewritten", ", format = 'debezium', paused = true, " + formatCheckOptions("rewritten"));
         executeUpstream("ALTER TABLE rewritten ALTER total TYPE bigint USING total + 1");
         assertThat(readStatus("rewritten")).isEqualTo("t needs reload");
+    }
+
+    @Test
+    void aTopicThatHasLostItsFirstEventsNeedsAnExplicitStart() throws Exception {
+        createTables("late", "id bigint PRIMARY KEY, total bigint");
+        broker.sendValues(
+                "late", 0, "{\"op\": \"r\", \"after\": {\"id\": 1}}", "{\"op\": \"c\", \"after\": {\"id\": 2}}");
+        broker.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition("late", 0), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+        String options = ", format = 'debezium', paused = true, " + formatCheckOptions("late");
+        assertThatThrownBy(() -> createSource("late", options)).hasMessageContaining("take a new snapshot");
+        createSource("late", options + ", start = '0:1'");
+    }
+
+    /** The topic is that of a table that was empty at its snapshot. */
+    @Test
+    @ExpectedToFail(value = "no lookup goes from the source table to the copy", withExceptions = AssertionError.class)
+    void aTopicThatNeverHadTheSnapshotIsRefused() throws Exception {
+        createTables("recreated", "id bigint PRIMARY KEY, total bigint");
+        executeUpstream("INSERT INTO recreated VALUES (1), (2)");
+        broker.sendValues("recreated", 0, "{\"op\": \"c\", \"after\": {\"id\": 2}}");
+        assertThatThrownBy(() -> createSource(
+                        "recreated", ", format = 'debezium', paused = true, " + formatCheckOptions("recreated")))
+                .hasMessageContaining("snapshot");
     }
 
     @Test

@@ -37,17 +37,33 @@ final class ConnectorConfig {
 
     /** @param authorization the value of that HTTP header */
     static ConnectorConfig fetchConfig(String connectorUrl, @Nullable String authorization, Duration timeout) {
+        return new ConnectorConfig(fetchJson(connectorUrl + "/config", authorization, timeout));
+    }
+
+    /** Throws unless the connector and its task are running. */
+    static void checkStatus(String connectorUrl, @Nullable String authorization, Duration timeout) {
+        JsonNode status = fetchJson(connectorUrl + "/status", authorization, timeout);
+        String connectorState = status.at("/connector/state").asText("missing");
+        String taskState = status.at("/tasks/0/state").asText("missing");
+        if (!connectorState.equals("RUNNING") || !taskState.equals("RUNNING")) {
+            throw SqlState.SYSTEM_ERROR.toException(
+                    "the connector is %.20s and its task is %.20s; see %s/status",
+                    connectorState, taskState, connectorUrl);
+        }
+    }
+
+    private static JsonNode fetchJson(String url, @Nullable String authorization, Duration timeout) {
         try {
-            HttpResponse<byte[]> response = HttpFetcher.fetchResponse(connectorUrl + "/config", authorization, timeout);
+            HttpResponse<byte[]> response = HttpFetcher.fetchResponse(url, authorization, timeout);
             if (response.statusCode() != 200) {
-                throw toFetchError(connectorUrl, "HTTP status " + response.statusCode());
+                throw toFetchError(url, "HTTP status " + response.statusCode());
             }
-            return new ConnectorConfig(new ObjectMapper().readTree(response.body()));
+            return new ObjectMapper().readTree(response.body());
         } catch (JsonProcessingException | CharConversionException e) {
             // The parser's errors can quote the response.
-            throw toFetchError(connectorUrl, e.getClass().getSimpleName());
+            throw toFetchError(url, e.getClass().getSimpleName());
         } catch (IOException e) {
-            throw toFetchError(connectorUrl, String.valueOf(e.getMessage()));
+            throw toFetchError(url, String.valueOf(e.getMessage()));
         }
     }
 
@@ -187,8 +203,7 @@ final class ConnectorConfig {
         return settings.path(name).asText(defaultValue).strip();
     }
 
-    private static SonmarException toFetchError(String connectorUrl, String reason) {
-        return SqlState.SYSTEM_ERROR.toException(
-                "cannot read the connector's settings at %s/config: %s", connectorUrl, reason);
+    private static SonmarException toFetchError(String url, String reason) {
+        return SqlState.SYSTEM_ERROR.toException("cannot read the connector at %s: %s", url, reason);
     }
 }

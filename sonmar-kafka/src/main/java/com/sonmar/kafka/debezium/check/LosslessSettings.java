@@ -19,7 +19,7 @@ final class LosslessSettings {
             new Requirement("decimal.handling.mode", "precise", "string"),
             new Requirement("include.unknown.datatypes", "false", "true"),
             new Requirement("skipped.operations", "t", "none"),
-            new Requirement("snapshot.mode", "initial", "initial", "no_data"),
+            Requirement.ofDefault("snapshot.mode", "initial"),
             new Requirement("event.converting.failure.handling.mode", "warn", "fail"),
             Requirement.ofDefault("event.processing.failure.handling.mode", "fail"),
             Requirement.ofDefault("errors.tolerance", "none"),

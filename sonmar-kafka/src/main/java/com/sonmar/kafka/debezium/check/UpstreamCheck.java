@@ -85,13 +85,20 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
         return options.findValue("source_table").or(() -> connector.findTableName(options.getTopic()));
     }
 
+    /** Throws unless the connector is running. */
+    void checkConnectorStatus() {
+        ConnectorConfig.checkStatus(options.findValue("connector_url").orElseThrow(), findAuthorization(), TIMEOUT);
+    }
+
     private ConnectorConfig fetchConfig() {
         return ConnectorConfig.fetchConfig(
-                options.findValue("connector_url").orElseThrow(),
-                options.findValue("connector_authorization")
-                        .map(secrets::resolveValue)
-                        .orElse(null),
-                TIMEOUT);
+                options.findValue("connector_url").orElseThrow(), findAuthorization(), TIMEOUT);
+    }
+
+    private @Nullable String findAuthorization() {
+        return options.findValue("connector_authorization")
+                .map(secrets::resolveValue)
+                .orElse(null);
     }
 
     private TableIdentity checkTable(

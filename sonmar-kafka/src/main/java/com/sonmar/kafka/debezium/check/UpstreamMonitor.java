@@ -62,6 +62,7 @@ public final class UpstreamMonitor {
     private void runCheck(TableDefinition table, @Nullable TableIdentity previous) {
         try {
             result = check.inspectSource(table, previous);
+            check.checkConnectorStatus();
             error = Optional.ofNullable(result.identity())
                     .flatMap(identity -> identity.findUnmatchedColumn(table))
                     .orElse(null);
@@ -69,7 +70,7 @@ public final class UpstreamMonitor {
         } catch (SonmarException e) {
             LOGGER.warn("Cannot check the source of {}: {}", check.options(), e.getMessage());
             if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
-                error = "the source cannot be checked, so its table may be wrong: " + e.getMessage();
+                error = "the table may be stale or wrong, because the check keeps failing: " + e.getMessage();
             }
         } finally {
             isRunning = false;

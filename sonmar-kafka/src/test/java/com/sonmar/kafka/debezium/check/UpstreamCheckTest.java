@@ -68,6 +68,7 @@ class UpstreamCheckTest {
     private static PostgresOracle postgres;
     private static HttpServer connect;
     private static volatile byte[] response;
+    private static volatile String taskState = "RUNNING";
 
     @TempDir
     static Path secretDirectory;
@@ -82,6 +83,13 @@ class UpstreamCheckTest {
                 exchange.sendResponseHeaders(
                         SECRET.equals(exchange.getRequestHeaders().getFirst("Authorization")) ? 200 : 401, 0);
                 exchange.getResponseBody().write(response);
+            }
+        });
+        connect.createContext("/connectors/shop/status", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("""
+                        {"connector": {"state": "RUNNING"}, "tasks": [{"state": "%s"}]}""".formatted(taskState).getBytes(StandardCharsets.UTF_8));
             }
         });
         connect.start();
@@ -109,6 +117,7 @@ class UpstreamCheckTest {
             decimal.handling.mode=double                   | decimal.handling.mode=string
             skipped.operations=t                           | skipped.operations=none
             snapshot.mode=always                           | snapshot.mode=initial
+            snapshot.mode=no_data                          | snapshot.mode=initial
             key.converter=                                 | key.converter=org.apache.kafka.connect.json.JsonConverter
             snapshot.select.statement.overrides=a.b        | remove the connector's snapshot.select.statement.overrides
             transforms=unwrap                              | transform "unwrap"
@@ -340,15 +349,18 @@ class UpstreamCheckTest {
     }
 
     @Test
-    void aConnectorThatDoesNotAnswerIsAnErrorUntilItDoes() throws Exception {
+    void aConnectorThatDoesNotAnswerOrRunIsAnErrorUntilItDoes() throws Exception {
         response = "no JSON".getBytes(StandardCharsets.UTF_8);
         UpstreamMonitor monitor = new UpstreamMonitor(createCheck(Map.of()), Duration.ofMillis(200));
         Callable<String> pollError = () -> {
             monitor.pollCheck(() -> TABLE, null);
             return Objects.toString(monitor.getError(), "");
         };
-        await().atMost(Duration.ofMinutes(1)).until(pollError, error -> error.contains("cannot be checked"));
+        await().atMost(Duration.ofMinutes(1)).until(pollError, error -> error.contains("cannot read the connector"));
+        taskState = "FAILED";
         setSettings("");
+        await().atMost(Duration.ofMinutes(1)).until(pollError, error -> error.contains("its task is FAILED"));
+        taskState = "RUNNING";
         await().atMost(Duration.ofMinutes(1)).until(pollError, String::isEmpty);
     }
 
