@@ -73,18 +73,16 @@ class SchemaEditorTest {
         TableDefinition orders = createTable(1, "mart.orders");
         Map<String, Source> sources =
                 Map.of("orders", Source.create(createTable(2, "staging.orders").id(), orders.columns()));
-        Function<String, ThrowingCallable> checkPolicy = schema -> () -> Policies.checkCondition(
+        Function<String, ThrowingCallable> checkPolicy = subquery -> () -> Policies.checkCondition(
                 orders,
                 new RowPolicy.Condition(
-                        "mart.orders.id IN (SELECT id FROM orders WHERE orders.id = " + schema + ".orders.id)",
-                        "orders",
-                        Map.of(1, "id"),
-                        sources,
-                        "UTC"),
+                        "mart.orders.id IN (" + subquery + ")", "orders", Map.of(1, "id"), sources, "UTC"),
                 draft.getLookup());
 
-        assertThatCode(checkPolicy.apply("staging")).doesNotThrowAnyException();
-        assertThatThrownBy(checkPolicy.apply("mart")).hasMessageContaining("a subquery that reads the row");
+        assertThatCode(checkPolicy.apply("SELECT staging.orders.id FROM orders"))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(checkPolicy.apply("SELECT id FROM (TABLE orders) orders WHERE id = mart.orders.id"))
+                .hasMessageContaining("a subquery that reads the row");
     }
 
     @Test

@@ -61,9 +61,7 @@ final class NamedRelations {
     /** The tables whose policies are being bound. */
     private final Set<Long> policyTableIds = new HashSet<>();
 
-    /** The table whose policy is the text that is being bound, by the name that it has in that text. */
-    private @Nullable RelationName policyTableName;
-
+    private boolean isPolicyText;
     private boolean omitsAddedSystemColumns;
     private int viewExpansionCount;
     private int viewDepth;
@@ -225,13 +223,12 @@ final class NamedRelations {
                     .equals(resolveName(reference));
         }
         Map<String, Source> textSources = sources;
-        RelationName ownName = policyTableName;
         return schema -> {
             RelationName qualifier = new RelationName(schema, reference.name());
             // Releases up to 0.4.0 recorded only the names in FROM, so another qualifier is that of an unqualified one.
             return textSources.get(qualifier.encode()) instanceof Source qualified
                     ? qualified.relationId() == source.relationId()
-                    : reference.schema() == null ? !qualifier.equals(ownName) : schema.equals(reference.schema());
+                    : reference.schema() == null || schema.equals(reference.schema());
         };
     }
 
@@ -241,7 +238,7 @@ final class NamedRelations {
      */
     SortedMap<Integer, String> mapDroppedColumns(TableReference reference) {
         SortedMap<Integer, String> namesByIndex = new TreeMap<>();
-        if (policyTableName != null && !isSystemTable(reference) && findSource(reference) instanceof Source source) {
+        if (isPolicyText && !isSystemTable(reference) && findSource(reference) instanceof Source source) {
             List<Integer> currentIds = Lists.transform(
                     tables.findViewById(source.relationId())
                             .map(View::columns)
@@ -347,7 +344,7 @@ final class NamedRelations {
                 viewSources,
                 timeZone,
                 viewUses,
-                null,
+                false,
                 () -> new QueryBinder(Environment.of(context))
                         .bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax()));
     }
@@ -364,9 +361,8 @@ final class NamedRelations {
                     "infinite recursion detected in policy for relation \"%s\"", table.name());
         }
         Map<Long, TableDefinition> outerTablesById = Map.copyOf(storedTablesById);
-        RelationName tableName = new RelationName(tables.splitName(table.name()).schema(), condition.tableName());
         try {
-            return bindStoredText(context, condition.sources(), condition.timeZone(), textUses, tableName, binding);
+            return bindStoredText(context, condition.sources(), condition.timeZone(), textUses, true, binding);
         } finally {
             storedTablesById.putAll(outerTablesById);
             policyTableIds.remove(table.id());
@@ -384,7 +380,7 @@ final class NamedRelations {
                 Map.of(),
                 value.timeZone(),
                 textUses,
-                null,
+                false,
                 () -> context.getCoercions()
                         .coerceToColumn(
                                 new ExpressionBinder(Environment.of(context), Scope.EMPTY, Clause.DEFAULT)
@@ -398,7 +394,7 @@ final class NamedRelations {
             Map<String, Source> viewSources,
             @Nullable String timeZone,
             @Nullable NameUses viewUses,
-            @Nullable RelationName newPolicyTableName,
+            boolean isPolicy,
             Supplier<T> binding) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
@@ -406,12 +402,12 @@ final class NamedRelations {
         }
         Map<String, Source> outerSources = sources;
         NameUses outerUses = uses;
-        RelationName outerPolicyTableName = policyTableName;
+        boolean isOuterPolicyText = isPolicyText;
         boolean outerOmitsAddedSystemColumns = omitsAddedSystemColumns;
         omitsAddedSystemColumns = timeZone == null;
         sources = viewSources;
         uses = viewUses;
-        policyTableName = newPolicyTableName;
+        isPolicyText = isPolicy;
         String outerTimeZone = context.getCoercions().replaceLiteralTimeZone(timeZone);
         viewDepth++;
         context.enterNesting();
@@ -425,7 +421,7 @@ final class NamedRelations {
             viewDepth--;
             sources = outerSources;
             uses = outerUses;
-            policyTableName = outerPolicyTableName;
+            isPolicyText = isOuterPolicyText;
             omitsAddedSystemColumns = outerOmitsAddedSystemColumns;
             context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
         }

@@ -399,7 +399,7 @@ class AccessControlTest {
         SERVERS.compareScript("name-statements.sql");
         try (SqlClient admin = openClient("sonmar");
                 SqlClient postgres = new SqlClient(ComparedServers.openConnection(SERVERS.getPostgresUrl()))) {
-            assertThat(postgres.queryRows(admin.queryValue("SELECT pg_get_viewdef('mart.restaged')")))
+            assertThat(postgres.queryRows(admin.queryValue("SELECT pg_get_viewdef('depot.restaged')")))
                     .containsExactly(List.of("1", "25"));
             admin.assertFails("42939", "CREATE TABLE _sonmar_staging_1_a (n integer)");
         }
