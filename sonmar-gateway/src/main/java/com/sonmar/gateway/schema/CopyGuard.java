@@ -3,12 +3,14 @@ package com.sonmar.gateway.schema;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +32,7 @@ final class CopyGuard {
     /** The catalog at the first read of each table whose values a load may contain. */
     private final Map<Long, Catalog> catalogsBySourceId = new HashMap<>();
 
+    private final Set<Long> loadedIds = new HashSet<>();
     private final Map<Long, TableDefinition> targetsById = new HashMap<>();
 
     /** Returns the keys that a transaction writes if it reads one of {@code sourceIds} and loads the table with {@code targetId}. */
@@ -41,8 +44,13 @@ final class CopyGuard {
         catalogsBySourceId.putIfAbsent(tableId, catalog);
     }
 
-    void recordTarget(TableDefinition table) {
-        if (!catalogsBySourceId.isEmpty()) {
+    /** A statement that changes the transaction's own rows counts as a load, since no stored row's conflict guards it. */
+    void recordWrite(WriteCommand command) {
+        TableDefinition table = command.table();
+        if (command.loadsRows()) {
+            loadedIds.add(table.id());
+        }
+        if (loadedIds.contains(table.id()) && !catalogsBySourceId.isEmpty()) {
             targetsById.put(table.id(), table);
         }
     }
@@ -60,6 +68,7 @@ final class CopyGuard {
 
     void clear() {
         catalogsBySourceId.clear();
+        loadedIds.clear();
         targetsById.clear();
     }
 

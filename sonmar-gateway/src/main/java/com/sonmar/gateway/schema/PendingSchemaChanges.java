@@ -223,9 +223,7 @@ public final class PendingSchemaChanges {
     public void recordWrite(WriteCommand command, PinnedCut cut) {
         recordUse(command.table().id(), cut);
         writtenTableIds.add(command.table().id());
-        if (command.loadsRows()) {
-            copyGuard.recordTarget(command.table());
-        }
+        copyGuard.recordWrite(command);
     }
 
     private void recordUse(long tableId, PinnedCut cut) {

@@ -106,8 +106,18 @@ final class RemovalGuard {
                             .findTable(id)
                             .filter(entry -> entry.definition().isKeyed())
                             .isPresent());
+            Set<Long> changedIds = new HashSet<>(removals.writtenIds());
+            for (TableEntry entry : fresh.getCatalog().getTables()) {
+                TableDefinition table = entry.definition();
+                if (!removals.next()
+                        .findTable(table.id())
+                        .map(TableEntry::definition)
+                        .equals(Optional.of(table))) {
+                    changedIds.add(table.id());
+                }
+            }
             for (TableRead table : boundary.tables()) {
-                conditions.add(requireNoCopy(table, Sets.union(emptiedIds, removals.writtenIds()), fresh));
+                conditions.add(requireNoCopy(table, changedIds, fresh));
             }
             for (long tableId : Sets.union(Sets.union(emptiedIds, keyedIds), readsByTableId.keySet())) {
                 if (!boundary.hasTable(tableId)) {

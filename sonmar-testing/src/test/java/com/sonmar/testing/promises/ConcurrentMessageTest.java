@@ -163,6 +163,36 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows(table, "");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE target SET n = (SELECT max(n) FROM target) WHERE id = 19",
+                "MERGE INTO target t USING target s ON t.id = s.id + 10 WHEN MATCHED THEN UPDATE SET n = s.n"
+            })
+    void copyIntoAnUncommittedRowConflictsWithATruncate(String update) throws SQLException {
+        createAppendOnlyTables();
+        String copy = "INSERT INTO target VALUES (19, 0);" + update;
+        first.execute("BEGIN; TRUNCATE target;" + LOAD);
+        second.execute(copy);
+        first.assertFails("40001", "COMMIT");
+
+        second.execute("DELETE FROM target WHERE id = 19");
+        first.execute("BEGIN;" + copy);
+        second.execute("TRUNCATE target");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "");
+    }
+
+    @Test
+    void reloadFailsBesideACopyOfATableThatItRenames() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD
+                + "ALTER TABLE first_copy RENAME TO second_copy; CREATE TABLE first_copy (id int, n int)");
+        second.execute("INSERT INTO target SELECT id + 10, n FROM first_copy");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "9:90 19:90");
+    }
+
     @Test
     void reloadFailsBesideACopyThroughAnUpdate() throws SQLException {
         createAppendOnlyTables();
