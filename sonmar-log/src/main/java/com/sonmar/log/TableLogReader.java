@@ -36,8 +36,15 @@ public record TableLogReader(LogReader log, long tableId, int shard, int maxRead
      * Returns the position reached, which may be beyond {@code endPosition}. Each read is in flight while the previous reply is consumed.
      */
     public long readRange(long startPosition, long endPosition, long maxRowCount, Consumer<ReadResult> consumer) {
+        return readRange(startPosition, endPosition, maxRowCount, Long.MAX_VALUE, consumer);
+    }
+
+    /** Like {@link #readRange(long, long, long, Consumer)}, and also ends once the payloads have {@code maxByteCount} bytes. */
+    public long readRange(
+            long startPosition, long endPosition, long maxRowCount, long maxByteCount, Consumer<ReadResult> consumer) {
         long position = startPosition;
         long rowCount = 0;
+        long byteCount = 0;
         ReservedRead nextRead = position < endPosition ? startRead(position, COMMIT_WAIT) : null;
         try {
             while (nextRead != null) {
@@ -49,11 +56,13 @@ public record TableLogReader(LogReader log, long tableId, int shard, int maxRead
                                 shard, position, endPosition);
                     }
                     position = result.nextPosition();
-                    rowCount += result.entries().stream()
-                            .mapToLong(DataEntry::rowCount)
-                            .sum();
-                    nextRead =
-                            position < endPosition && rowCount < maxRowCount ? startRead(position, COMMIT_WAIT) : null;
+                    for (DataEntry entry : result.entries()) {
+                        rowCount += entry.rowCount();
+                        byteCount += entry.payload().length;
+                    }
+                    nextRead = position < endPosition && rowCount < maxRowCount && byteCount < maxByteCount
+                            ? startRead(position, COMMIT_WAIT)
+                            : null;
                     consumer.accept(result);
                 }
                 if (nextRead != null && nextRead.isDone()) {

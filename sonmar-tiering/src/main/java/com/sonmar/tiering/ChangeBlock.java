@@ -25,6 +25,10 @@ record ChangeBlock(SpillableBytes bytes, int start, int end, int rowCount) {
         return blocks.stream().mapToLong(ChangeBlock::rowCount).sum();
     }
 
+    static long countBytes(List<ChangeBlock> blocks) {
+        return blocks.stream().mapToLong(block -> block.end - block.start).sum();
+    }
+
     Changes openChanges(TableDefinition table) {
         ByteBuffer buffer = bytes.readRange(start, end);
         EncodedChanges changes = EncodedChanges.openPayload(table, buffer);

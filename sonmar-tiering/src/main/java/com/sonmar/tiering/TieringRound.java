@@ -54,6 +54,9 @@ final class TieringRound {
 
     private static final int MAX_PENDING_SLICE_COUNT = 1;
 
+    /** A shard holds up to three slices, and the rest of the memory and the spill files is for garbage, key indexes and other tables. */
+    private static final int CAPACITY_TO_SLICE_RATIO = 8;
+
     private final TieringContext context;
     private final ObjectLocations locations;
     private final TableEntry base;
@@ -61,6 +64,10 @@ final class TieringRound {
     private final LogCoverage start;
     private final Duration spreadPeriod;
     private final long[] offsets;
+
+    /** The size at which a slice or a pass of wide rows ends. */
+    private final long maxSliceBytes;
+
     private final Queue<WrittenFile> files = new ConcurrentLinkedQueue<>();
     private final Queue<List<ChangeBlock>> smallSlices = new ConcurrentLinkedQueue<>();
 
@@ -76,6 +83,9 @@ final class TieringRound {
         table = base.definition();
         start = context.archive().loadCoverage(base);
         offsets = start.offsets().clone();
+        maxSliceBytes = context.memory().getCapacityBytes()
+                / CAPACITY_TO_SLICE_RATIO
+                / BucketRouter.getUsedShardCount(table, start.positions().size());
     }
 
     /** Returns how many changes of a keyed table's shard are in memory at once, plus one reply of the log. */
@@ -114,7 +124,8 @@ final class TieringRound {
         List<WrittenFile> shardFiles = new ArrayList<>();
         for (long position = range.start(); position < range.end(); ) {
             List<ChangeBlock> blocks = new ArrayList<>();
-            position = readBlocks(new LogRange(range.shard(), position, range.end()), maxRowCount, blocks::addAll);
+            position = readBlocks(
+                    new LogRange(range.shard(), position, range.end()), maxRowCount, maxSliceBytes, blocks::addAll);
             if (!blocks.isEmpty()) {
                 shardFiles.addAll(writePass(
                         range.shard(), blocks, Transforms.mapList(shardFiles, WrittenFile::file), maxLookupCount));
@@ -149,9 +160,10 @@ final class TieringRound {
         List<ChangeBlock> blocks = new ArrayList<>();
         Deque<Future<List<WrittenFile>>> writes = new ArrayDeque<>();
         try {
-            readBlocks(range, Long.MAX_VALUE, newBlocks -> {
+            readBlocks(range, Long.MAX_VALUE, Long.MAX_VALUE, newBlocks -> {
                 blocks.addAll(newBlocks);
-                while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT) {
+                while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT
+                        || ChangeBlock.countBytes(blocks) > maxSliceBytes) {
                     List<ChangeBlock> slice = removeFirstSlice(blocks);
                     writes.addLast(context.writerPool().submitJob(() -> writeSlice(slice, range.shard())));
                     awaitWrites(writes, MAX_PENDING_SLICE_COUNT);
@@ -168,8 +180,8 @@ final class TieringRound {
         }
     }
 
-    /** Passes on the changes of {@code range} until they exceed {@code maxRowCount}, and returns the position reached. */
-    private long readBlocks(LogRange range, long maxRowCount, Consumer<List<ChangeBlock>> consumer) {
+    /** Passes on the changes of {@code range} until they exceed {@code maxRowCount} or {@code maxByteCount}, and returns the position reached. */
+    private long readBlocks(LogRange range, long maxRowCount, long maxByteCount, Consumer<List<ChangeBlock>> consumer) {
         ChangeBlockWriter writer = new ChangeBlockWriter(table, offsets, context.memory());
         long end = new TableLogReader(
                         context.log(),
@@ -180,6 +192,7 @@ final class TieringRound {
                         range.start(),
                         range.end(),
                         maxRowCount,
+                        maxByteCount,
                         result -> consumer.accept(writer.writeBlocks(result.entries().stream()
                                 .filter(entry ->
                                         entry.position() < range.end() && !RowChanges.isTruncated(table, entry))
@@ -194,7 +207,7 @@ final class TieringRound {
 
     private static List<ChangeBlock> removeFirstSlice(List<ChangeBlock> blocks) {
         int blockCount = 0;
-        for (long rowCount = 0; rowCount < SLICE_ROW_COUNT; blockCount++) {
+        for (long rowCount = 0; rowCount < SLICE_ROW_COUNT && blockCount < blocks.size(); blockCount++) {
             rowCount += blocks.get(blockCount).rowCount();
         }
         List<ChangeBlock> slice = List.copyOf(blocks.subList(0, blockCount));

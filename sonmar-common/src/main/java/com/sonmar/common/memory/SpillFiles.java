@@ -149,6 +149,10 @@ final class SpillFiles {
         return true;
     }
 
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
     /** Returns the disk space of the files, including their freed ranges. */
     synchronized long getFileBytes() {
         return filesByAddress.values().stream()

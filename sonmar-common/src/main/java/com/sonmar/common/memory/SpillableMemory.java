@@ -1,6 +1,7 @@
 package com.sonmar.common.memory;
 
 import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.settings.Settings;
@@ -83,6 +84,11 @@ public final class SpillableMemory {
 
     public long getBudgetBytes() {
         return nativeMemory.getBudgetBytes();
+    }
+
+    /** Returns the budget plus the limit of the files. */
+    public long getCapacityBytes() {
+        return LongMath.saturatedAdd(getBudgetBytes(), files.getLimitBytes());
     }
 
     /** Returns an array of zeros, which is never evicted. */

@@ -90,6 +90,29 @@ class SpillFaultTest {
         }
     }
 
+    @Test
+    void backlogBeyondTheMemoryAndTheSpillFilesIsTiered() throws Exception {
+        try (TestCluster cluster =
+                        PromiseClusters.startCluster(options -> options.putSetting("memory.off-heap-fraction", "0.0001")
+                                .putSetting("memory.spill-limit", "24MiB"));
+                SqlClient client = PromiseClusters.connect(cluster, 0)) {
+            for (String key : List.of("PRIMARY KEY", "")) {
+                client.execute("CREATE TABLE documents (id bigint " + key + ", body text) WITH (buckets = 1)");
+                for (int start = 0; start < 4000; start += 250) {
+                    // Each row has 10 kB that do not compress.
+                    client.execute(("INSERT INTO documents SELECT id, string_agg(md5(id || ' ' || part), '')"
+                                    + " FROM generate_series(%d, %d) AS id, generate_series(1, 640) AS part GROUP BY id")
+                            .formatted(start, start + 249));
+                }
+
+                client.execute("CALL sonmar.tier('documents')");
+
+                assertThat(client.queryValue("SELECT count(*) FROM documents")).isEqualTo("4000");
+                client.execute("DROP TABLE documents");
+            }
+        }
+    }
+
     private static boolean isHealthy(NodeStatus node) throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpRequest request =
