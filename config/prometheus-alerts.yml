@@ -53,6 +53,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanize }} statements a second fail with SQLSTATE {{ $labels.sqlstate }}."}
+      - alert: SonmarAuditTableFailing
+        expr: sonmar_audit_failing > 0 or increase(sonmar_audit_dropped_events_total[1h]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The audit table lacks events of {{ $labels.instance }}."}
       - alert: SonmarKafkaTaskFailing
         expr: sonmar_kafka_failing_tasks > 0
         for: 5m

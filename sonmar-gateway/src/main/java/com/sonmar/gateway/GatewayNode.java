@@ -117,8 +117,8 @@ public final class GatewayNode implements RoleService {
         QueryAdmission admission = new QueryAdmission(
                 context.settings().get(GatewaySettings.MIN_CONCURRENT_QUERIES), Ticker.systemTicker());
         context.meterRegistry().gauge("sonmar.query.queued", admission, QueryAdmission::getQueuedCount);
-        String auditTableName = settings.get(GatewaySettings.AUDIT_TABLE);
-        AuditLog auditLog = new AuditLog(context.self().name(), !auditTableName.isEmpty());
+        AuditLog auditLog = new AuditLog(context.self().name(), settings.get(GatewaySettings.AUDIT_TABLE));
+        auditLog.registerMetrics(context.meterRegistry());
         SessionServices services = new SessionServices(
                 new Planner(),
                 admission,
@@ -144,7 +144,7 @@ public final class GatewayNode implements RoleService {
                 new SourceCatalog(sourceServices),
                 describeCluster(settings));
 
-        auditWriter = auditLog.isEnabled() ? new AuditTableWriter(services, auditTableName) : null;
+        auditWriter = auditLog.isEnabled() ? new AuditTableWriter(services) : null;
         schemaCleaner = new TemporarySchemaCleaner(services, metadata.getMembership());
         systemTables.register(QueryTable.createTable(services));
         systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), services));

@@ -1,11 +1,8 @@
 package com.sonmar.gateway.audit;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
-import com.sonmar.functions.scalar.Identifiers;
-import com.sonmar.gateway.security.Roles;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.ingest.WriteCommand;
@@ -24,17 +21,14 @@ import org.slf4j.LoggerFactory;
 public final class AuditTableWriter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditTableWriter.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
-    private static final String COLUMNS = """
-            (event_time timestamptz NOT NULL, event text, user_name text, role_name text, gateway text, pid integer, outcome text, detail text)
-            WITH (time_column = 'event_time', buckets = 1)""";
 
     private final SessionServices services;
-    private final String tableName;
+    private final AuditTable table;
     private final Thread thread;
 
-    public AuditTableWriter(SessionServices services, String tableName) {
+    public AuditTableWriter(SessionServices services) {
         this.services = services;
-        this.tableName = tableName;
+        table = services.auditLog().getTable();
         thread = Thread.ofVirtual().name("audit-table-writer").unstarted(this::writeBatches);
         thread.start();
     }
@@ -65,27 +59,26 @@ public final class AuditTableWriter implements AutoCloseable {
             transaction.add(
                     new WriteCommand.Load(getOrCreateTable(), format, new ByteArrayInputStream(batch)), options);
             transaction.commit(0);
+            services.auditLog().setFailing(false);
             return true;
         } catch (RuntimeException e) {
-            LOGGER.warn("Cannot append to the audit table {}: {}", tableName, e.toString());
+            LOGGER.warn("Cannot append to the audit table {}: {}", table.name(), e.toString());
+            services.auditLog().setFailing(true);
             return false;
         }
     }
 
     private TableDefinition getOrCreateTable() {
-        if (readFreshCatalog().findTable(tableName).isEmpty()) {
-            GatewaySession.executeAsAdmin(
-                    services, "CREATE TABLE IF NOT EXISTS " + Identifiers.quoteIdentifier(tableName) + COLUMNS);
-        }
         Catalog catalog = readFreshCatalog();
-        TableDefinition table = catalog.getTable(tableName).definition();
-        if (new Roles(catalog)
-                .findRole(catalog.getAccess(table.id()).ownerId())
-                .filter(Account::superuser)
-                .isEmpty()) {
-            throw SqlState.INSUFFICIENT_PRIVILEGE.toException("its owner is no superuser");
+        if (table.findDefinition(catalog).isEmpty()
+                && table.findProblem(catalog).isEmpty()) {
+            table.listCreateStatements().forEach(sql -> GatewaySession.executeAsAdmin(services, sql));
+            catalog = readFreshCatalog();
         }
-        return table;
+        if (table.findProblem(catalog).orElse(null) instanceof String problem) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", problem);
+        }
+        return table.findDefinition(catalog).orElseThrow();
     }
 
     private Catalog readFreshCatalog() {

@@ -7,6 +7,8 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.gateway.audit.AuditEvent;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -27,6 +29,7 @@ public final class HttpApi implements HttpHandler {
 
     private final StatementMetrics metrics;
 
+    private final AuditLog auditLog;
     private final BasicAuthentication authentication;
     private final QueryEndpoint queryEndpoint;
     private final EventsEndpoint eventsEndpoint;
@@ -40,7 +43,8 @@ public final class HttpApi implements HttpHandler {
         this.queryMemory = queryMemory;
         this.icebergCatalog = icebergCatalog;
         metrics = services.metrics();
-        authentication = new BasicAuthentication(services.authenticator(), services.auditLog());
+        auditLog = services.auditLog();
+        authentication = new BasicAuthentication(services.authenticator(), auditLog);
 
         queryEndpoint = new QueryEndpoint(services, limits);
         eventsEndpoint = new EventsEndpoint(services);
@@ -67,6 +71,18 @@ public final class HttpApi implements HttpHandler {
             requireMethod(exchange, "POST");
             return queryEndpoint.runQuery(user, exchange, resultBudget);
         }
+        try {
+            return routeRequestWithoutSession(exchange, user, path);
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+                auditLog.recordEvent(AuditEvent.forDeniedRequest(user.name(), exchange.getRequestMethod(), path));
+            }
+            throw e;
+        }
+    }
+
+    /** No session reports these requests to the audit log. */
+    private HttpReply routeRequestWithoutSession(HttpExchange exchange, User user, String path) throws IOException {
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {
             requireMethod(exchange, "POST");

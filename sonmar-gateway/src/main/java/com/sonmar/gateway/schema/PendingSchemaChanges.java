@@ -7,6 +7,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
@@ -40,6 +41,7 @@ public final class PendingSchemaChanges {
     private final CatalogStore store;
     private final CutResolver cuts;
     private final SystemTables systemTables;
+    private final AuditLog auditLog;
 
     private final RemovalGuard removalGuard;
     private final CopyGuard copyGuard = new CopyGuard();
@@ -77,7 +79,12 @@ public final class PendingSchemaChanges {
     private record Preview(Catalog base, Catalog catalog) {}
 
     public PendingSchemaChanges(
-            CatalogStore store, CutResolver cuts, SystemTables systemTables, TableChangeDetector detector) {
+            CatalogStore store,
+            CutResolver cuts,
+            SystemTables systemTables,
+            TableChangeDetector detector,
+            AuditLog auditLog) {
+        this.auditLog = auditLog;
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
@@ -376,6 +383,7 @@ public final class PendingSchemaChanges {
                 draft.dropRelation(table.definition().id());
             }
         }
+        auditLog.checkChange(latest, draft.getCatalog());
         List<CatalogEdit> edits = draft.getEdits().isEmpty() ? List.of(CatalogEdit.NONE) : draft.getEdits();
         if (!steps.stream().allMatch(step -> new Permissions(step.author().user(), latest).isSuperuser())) {
             store.checkRoomForDdl(edits);

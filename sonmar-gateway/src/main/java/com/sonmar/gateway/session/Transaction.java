@@ -87,7 +87,11 @@ final class Transaction {
         this.audit = audit;
         this.temporarySchema = temporarySchema;
         schemaChanges = new PendingSchemaChanges(
-                services.catalogStore(), services.cutResolver(), services.systemTables(), services.changeDetector());
+                services.catalogStore(),
+                services.cutResolver(),
+                services.systemTables(),
+                services.changeDetector(),
+                services.auditLog());
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;

@@ -38,7 +38,7 @@ class AuditAndLdapTest {
         config.addAdditionalBindCredentials("uid=bob,ou=other," + BASE_DN, "bob's horse");
         ldap = new InMemoryDirectoryServer(config);
         ldap.startListening();
-        cluster = TestCluster.start(options -> options.putSetting("security.audit-table", "audit_log")
+        cluster = TestCluster.start(options -> options.putSetting("security.audit-table", "audit.events")
                 .putSetting("security.ldap-url", "ldap://127.0.0.1:" + ldap.getListenPort())
                 .putSetting("security.ldap-user-dn", "uid={user}," + BASE_DN));
     }
@@ -83,10 +83,22 @@ class AuditAndLdapTest {
             eve.execute("TABLE people");
             eve.assertFails("42501", "CREATE ROLE friend PASSWORD 'other horse'");
         }
+        cluster.execute("CREATE TABLE wages (id integer)");
+        String header = formatAuthorization("eve:new horse");
+        assertThat(cluster.sendPost(
+                                TestCluster.FIRST_GATEWAY,
+                                "/v1/tables/wages/events",
+                                "{}",
+                                "Authorization",
+                                header,
+                                "Content-Type",
+                                "application/json")
+                        .statusCode())
+                .isEqualTo(403);
         await().atMost(Duration.ofMinutes(2))
                 .ignoreExceptionsInstanceOf(SQLException.class)
                 .untilAsserted(() -> assertThat(cluster.queryRows(
-                                "SELECT event, outcome, detail FROM audit_log WHERE user_name = 'eve'"))
+                                "SELECT event, outcome, detail FROM audit.events WHERE user_name = 'eve'"))
                         .containsExactlyInAnyOrder(
                                 List.of("login", "28P01", "127.0.0.1"),
                                 List.of("login", "28P01", "127.0.0.1"),
@@ -95,12 +107,66 @@ class AuditAndLdapTest {
                                 List.of("ddl", "success", "ALTER USER eve PASSWORD '...'"),
                                 List.of("ddl", "rolled back", "DROP TABLE people"),
                                 List.of("erasure", "success", "DELETE FROM people WHERE id = 7"),
+                                List.of("denial", "42501", "POST /v1/tables/wages/events"),
                                 List.of("denial", "42501", "CREATE ROLE ...")));
-        assertThat(cluster.queryRows("SELECT detail FROM audit_log WHERE detail LIKE '%horse%'"))
+        assertThat(cluster.queryRows("SELECT detail FROM audit.events WHERE detail LIKE '%horse%'"))
                 .isEmpty();
         try (SqlClient eve = openClient("eve", "new horse")) {
-            eve.assertFails("42501", "TABLE audit_log");
+            eve.assertFails("42501", "TABLE audit.events");
         }
+    }
+
+    @Test
+    void refusesEachChangeThatWouldStopTheTable() throws Exception {
+        cluster.execute("CREATE ROLE auditors", "CREATE USER keeper SUPERUSER");
+        waitForEvent("CREATE ROLE auditors");
+        try (SqlClient admin = new SqlClient(cluster.openConnection())) {
+            admin.execute("ALTER TABLE audit.events OWNER TO keeper");
+            for (String sql : List.of(
+                    "ALTER TABLE audit.events OWNER TO auditors",
+                    "ALTER SCHEMA audit OWNER TO auditors",
+                    "ALTER USER keeper NOSUPERUSER",
+                    "REASSIGN OWNED BY keeper TO auditors",
+                    "ALTER TABLE audit.events DROP COLUMN detail",
+                    "BEGIN; ALTER TABLE audit.events RENAME TO former; CREATE VIEW audit.events AS SELECT 1 AS n; COMMIT")) {
+                admin.assertFails("55000", sql);
+            }
+            admin.execute("GRANT READ ON audit.events TO auditors");
+        }
+        waitForEvent("GRANT READ ON audit.events TO auditors");
+    }
+
+    /** The check of a change compares no types. */
+    @Test
+    void reportsATableThatTakesNoEvents() throws Exception {
+        cluster.execute("CREATE ROLE before_failure");
+        waitForEvent("CREATE ROLE before_failure");
+        cluster.execute(
+                "BEGIN; ALTER TABLE audit.events RENAME outcome TO former; ALTER TABLE audit.events ADD outcome date; COMMIT");
+        waitForMetric("sonmar_audit_failing 1");
+
+        cluster.execute(
+                "BEGIN; ALTER TABLE audit.events DROP outcome; ALTER TABLE audit.events RENAME former TO outcome; COMMIT");
+        waitForEvent("ALTER TABLE audit.events ADD outcome date");
+        waitForMetric("sonmar_audit_failing 0");
+    }
+
+    private static void waitForEvent(String detail) {
+        await().atMost(Duration.ofMinutes(2))
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(() -> !cluster.queryRows("SELECT 1 FROM audit.events WHERE detail = '" + detail + "'")
+                        .isEmpty());
+    }
+
+    private static void waitForMetric(String line) {
+        await().atMost(Duration.ofMinutes(2))
+                .untilAsserted(() -> assertThat(cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics")
+                                .body())
+                        .contains(line));
+    }
+
+    private static String formatAuthorization(String credentials) {
+        return "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
     }
 
     /** In the simple query mode, a text with several statements is one message. */
@@ -121,7 +187,7 @@ class AuditAndLdapTest {
     }
 
     private static int sendAs(String credentials) throws Exception {
-        String header = "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
+        String header = formatAuthorization(credentials);
         return cluster.sendPost(
                         TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"SELECT 1\"}", "Authorization", header)
                 .statusCode();

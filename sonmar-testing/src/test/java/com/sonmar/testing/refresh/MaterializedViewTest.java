@@ -77,6 +77,10 @@ class MaterializedViewTest {
                         "{store,kind}",
                         "{count(*),sum(amount),count(quantity),max(quantity),sum(score)}",
                         "01:00:00"));
+        client.execute("CREATE USER outsider; SET ROLE outsider");
+        assertThat(client.queryValue("SELECT measures IS NULL FROM sonmar.summaries"))
+                .isEqualTo("t");
+        client.execute("RESET ROLE");
 
         assertThat(client.queryRows("EXPLAIN TABLE daily").toString()).contains("Summaries: by (store, kind)");
 
