@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -57,7 +56,7 @@ public final class ChangeReader {
     }
 
     /**
-     * The changes of some log ranges. Their rows have the requested columns, and then the shard and the position of their change.
+     * One batch of the changes of some log ranges. Their rows have the requested columns, and then the shard and the position of their change.
      *
      * @param rows without the versions that the changes remove from files
      * @param files those that may have such a version
@@ -70,30 +69,61 @@ public final class ChangeReader {
      * Reads the tails, and no data file.
      *
      * @param ranges of different shards; none starts before the coverage of {@code table}
-     * @param excessListener receives the {@link ExcessBytes} of the rows on any thread, and throws if they are too many
      */
-    public Changes readChanges(
-            TableEntry table, List<LogRange> ranges, List<Integer> columns, LongConsumer excessListener) {
+    public Cursor openChanges(TableEntry table, List<LogRange> ranges, List<Integer> columns) {
         List<Long> coverage = archive.loadCoverage(table).positions();
-        List<TailView> views = tails.getViews(
+        return new Cursor(
                 table,
-                ranges.stream()
-                        .map(range -> new LogRange(range.shard(), coverage.get(range.shard()), range.end()))
-                        .toList());
-        SignedRows rows = SignedRows.createEmpty();
-        List<TailChanges> unresolved = new ArrayList<>();
-        for (int index = 0; index < ranges.size(); index++) {
-            TailChanges changes = views.get(index).readChanges(ranges.get(index).start(), columns, excessListener);
-            rows.addAll(changes.getRows());
-            if (!changes.getFirstChanges().isEmpty()) {
-                unresolved.add(changes);
-            }
+                ranges,
+                columns,
+                tails.getViews(
+                        table,
+                        ranges.stream()
+                                .map(range -> new LogRange(range.shard(), coverage.get(range.shard()), range.end()))
+                                .toList()));
+    }
+
+    /** Returns the changes in batches, which may end within an entry. Not thread-safe. */
+    public final class Cursor {
+        private final TableEntry table;
+        private final List<LogRange> ranges;
+        private final List<Integer> columns;
+        private final List<TailView> views;
+        private int rangeIndex;
+        private int chunkIndex;
+
+        private Cursor(TableEntry table, List<LogRange> ranges, List<Integer> columns, List<TailView> views) {
+            this.table = table;
+            this.ranges = ranges;
+            this.columns = columns;
+            this.views = views;
         }
-        List<ArchiveFile> candidates = unresolved.isEmpty() ? List.of() : planFiles(table, unresolved);
-        return new Changes(
-                rows,
-                candidates,
-                files -> versions.readVersions(table.definition(), files, unresolved, columns, excessListener));
+
+        public boolean hasNextBatch() {
+            return rangeIndex < ranges.size();
+        }
+
+        public Changes readBatch(ChangeLimits limits) {
+            SignedRows rows = SignedRows.createEmpty();
+            List<TailChanges> unresolved = new ArrayList<>();
+            for (; hasNextBatch(); rangeIndex++) {
+                TailChanges changes =
+                        views.get(rangeIndex).readChanges(ranges.get(rangeIndex).start(), chunkIndex, columns, limits);
+                rows.addAll(changes.getRows());
+                if (!changes.getFirstChanges().isEmpty()) {
+                    unresolved.add(changes);
+                }
+                chunkIndex = changes.getNextChunkIndex().orElse(0);
+                if (changes.getNextChunkIndex().isPresent()) {
+                    break;
+                }
+            }
+            return new Changes(
+                    rows,
+                    unresolved.isEmpty() ? List.of() : planFiles(table, unresolved),
+                    files -> versions.readVersions(
+                            table.definition(), files, unresolved, columns, limits::addExcessBytes));
+        }
     }
 
     /** See {@link LogReader#findTableEnd}. */
@@ -121,7 +151,7 @@ public final class ChangeReader {
                 CoarseTimeouts.completeOnTimeout(tails.getLog().watchTable(tableId, starts), false, timeout));
     }
 
-    /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #readChanges} does not wait for that. */
+    /** Reads the tails of {@code shards} up to {@code endPositions}, so that a later {@link #openChanges} does not wait for that. */
     public void preloadTails(TableEntry table, List<Integer> shards, List<Long> endPositions) {
         List<Long> coverage = archive.loadCoverage(table).positions();
         tails.getViews(

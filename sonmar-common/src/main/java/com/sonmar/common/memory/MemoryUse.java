@@ -15,6 +15,7 @@ public enum MemoryUse {
     UNNAMED_STATEMENTS("unnamed statements", 0.0625, Duration.ZERO),
 
     LOG_ENTRIES("large log entries", 0.125, Duration.ofMinutes(2)),
+    CHANGE_BATCHES("large batches of changes", 0.125, Duration.ofSeconds(30)),
     ROW_GROUPS("large row groups", 0.125, 0.6, Duration.ofMinutes(10)),
     MANIFESTS("manifest rewrites", 0.25, Duration.ofMinutes(10)),
     KEY_INDEXES("key index builds", 0.05, Duration.ofMinutes(10)),

@@ -49,9 +49,9 @@ final class ChangeLog {
     private Positions mergedEnd;
 
     /** See {@link ChangeSetReader} for {@code demandedTimes}. */
-    ChangeLog(StoreSource source, Supplier<TimeRanges> demandedTimes) {
+    ChangeLog(StoreSource source, Supplier<TimeRanges> demandedTimes, SegmentBudget budget) {
         this.source = source;
-        reader = new ChangeSetReader(source, demandedTimes);
+        reader = new ChangeSetReader(source, demandedTimes, budget.getMaxChangeBytes(), ChangeBatchMemory.MAX_BYTES);
         mergedEnd = source.getCut().positions();
 
         sets = List.of(ChangeSet.create(new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE));

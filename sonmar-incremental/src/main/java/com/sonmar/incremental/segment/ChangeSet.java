@@ -52,6 +52,10 @@ record ChangeSet(
         return new ChangeSet(window, columns, segments, discardedTimes, List.of(), System.nanoTime());
     }
 
+    static ChangeSet createDiscarded(LogWindow window) {
+        return create(window, List.of(), List.of(), TimeRanges.ALL);
+    }
+
     /** Returns {@code columns} as the rows of a set have them. */
     static List<Integer> appendLogColumns(List<Integer> columns) {
         return Stream.concat(columns.stream(), Stream.of(SegmentLayout.SHARD, SegmentLayout.POSITION))
@@ -76,6 +80,18 @@ record ChangeSet(
         }
         writer.divideBatches(rows.removed()).forEach(part -> tasks.add(() -> writer.writeSegment(part, true)));
         return scheduler.runFirst(RowScheduler.WRITE_COST * rows.countRows(), tasks);
+    }
+
+    /** Returns a set that also has the rows and the lookups of {@code batch}, which has the same window and columns. */
+    ChangeSet appendBatch(ChangeSet batch) {
+        return create(
+                        window,
+                        columns,
+                        Stream.concat(segments.stream(), batch.segments.stream())
+                                .toList(),
+                        discardedTimes.unite(batch.discardedTimes))
+                .withLookups(
+                        Stream.concat(lookups.stream(), batch.lookups.stream()).toList());
     }
 
     /** Replaces the lookups, and unites the skipped ones. */

@@ -15,11 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
 
 /**
  * Reads windows of the log as {@link ChangeSet}s. A change of a key removes its previous version, which may be in any file. Only
- * the files of recent times are searched before the set is returned. Thread-safe.
+ * the files of recent times are searched before the set is returned. A long window is read in batches. Thread-safe.
  */
 final class ChangeSetReader {
     /** Files whose ages differ by less than a factor of 2 to this power are searched together. */
@@ -38,27 +38,47 @@ final class ChangeSetReader {
 
     private final StoreSource source;
     private final Supplier<TimeRanges> demandedTimes;
+    private final long maxSetBytes;
+    private final long maxBatchBytes;
     private final AtomicInteger pendingLookupCount = new AtomicInteger();
 
-    /** {@code demandedTimes} gives the times whose removals some later request probably needs. */
-    ChangeSetReader(StoreSource source, Supplier<TimeRanges> demandedTimes) {
+    /**
+     * @param demandedTimes gives the times whose removals some later request probably needs
+     * @param maxSetBytes of the segments of one set
+     * @param maxBatchBytes of the heap
+     */
+    ChangeSetReader(StoreSource source, Supplier<TimeRanges> demandedTimes, long maxSetBytes, long maxBatchBytes) {
         this.source = source;
         this.demandedTimes = demandedTimes;
+        this.maxSetBytes = maxSetBytes;
+        this.maxBatchBytes = maxBatchBytes;
     }
 
-    /** The result has {@code requiredColumns}, and skips no lookup for {@code requiredTimes}. */
+    /** The result has {@code requiredColumns}, and skips no lookup for {@code requiredTimes}; or it has discarded all times. */
     ChangeSet readSet(TableCut cut, LogWindow window, List<Integer> requiredColumns, TimeRanges requiredTimes) {
         List<Integer> columns = source.listColumns(requiredColumns);
         return discardIfOversized(window, () -> {
-            AtomicLong excessBytes = new AtomicLong();
-            ChangeReader.Changes changes = source.getContext()
+            ChangeReader.Cursor cursor = source.getContext()
                     .changes()
-                    .readChanges(
-                            cut.entry(),
-                            window.start().listRanges(window.end(), source.getShards()),
-                            columns,
-                            byteCount -> source.checkExcessBytes(excessBytes.addAndGet(byteCount)));
-            List<ChangeSet.Lookup> lookups = new ArrayList<>();
+                    .openChanges(cut.entry(), window.start().listRanges(window.end(), source.getShards()), columns);
+            ChangeSet set = readBatch(cursor, window, columns, requiredTimes);
+            while (cursor.hasNextBatch()) {
+                if (Segment.countBytes(set.segments()) > maxSetBytes) {
+                    return ChangeSet.createDiscarded(window);
+                }
+                set = set.absorbLookups().appendBatch(readBatch(cursor, window, columns, requiredTimes));
+            }
+            return set;
+        });
+    }
+
+    /** The lookups hold the keys of the batch, so its memory stays reserved until they have ended. */
+    private ChangeSet readBatch(
+            ChangeReader.Cursor cursor, LogWindow window, List<Integer> columns, TimeRanges requiredTimes) {
+        ChangeBatchMemory memory = new ChangeBatchMemory(source, columns.size(), maxBatchBytes);
+        List<ChangeSet.Lookup> lookups = new ArrayList<>();
+        try {
+            ChangeReader.Changes changes = cursor.readBatch(memory);
             for (Map.Entry<Integer, List<ArchiveFile>> ageClass :
                     classifyFiles(changes.files()).entrySet()) {
                 if (ageClass.getKey() == 0) {
@@ -78,7 +98,13 @@ final class ChangeSetReader {
                 }
             }
             return createSet(window, columns, changes.rows()).withLookups(lookups);
-        });
+        } finally {
+            var _ = CompletableFuture.allOf(lookups.stream()
+                            .map(ChangeSet.Lookup::removals)
+                            .filter(Objects::nonNull)
+                            .toArray(CompletableFuture<?>[]::new))
+                    .whenComplete((_, _) -> memory.close());
+        }
     }
 
     /** Returns whether {@link #readSet} searches a file with the current demand. */
@@ -101,7 +127,7 @@ final class ChangeSetReader {
                 TimeRanges.NONE);
     }
 
-    /** Changes whose large values do not fit on the heap are discarded, so the views that need them start over. */
+    /** Changes that find no room on the heap are discarded, so the views that need them start over. */
     private static ChangeSet discardIfOversized(LogWindow window, Supplier<ChangeSet> reader) {
         try {
             return reader.get();
@@ -109,7 +135,7 @@ final class ChangeSetReader {
             if (e.getState() != SqlState.OUT_OF_MEMORY) {
                 throw e;
             }
-            return ChangeSet.create(window, List.of(), List.of(), TimeRanges.ALL);
+            return ChangeSet.createDiscarded(window);
         }
     }
 

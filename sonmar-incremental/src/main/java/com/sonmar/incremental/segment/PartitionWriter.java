@@ -7,6 +7,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.key.GroupIndex;
@@ -23,8 +24,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Adds rows to partitions. It divides those that grow large, and cancels removed rows against added ones. Thread-safe. */
-record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excludedShards, boolean isKeyed) {
+/**
+ * Adds rows to partitions. It divides those that grow large, and cancels removed rows against added ones. Thread-safe.
+ *
+ * @param maxBatchRowCount the rows whose numbers or identities are on the heap at once; a partition of one time may have any number
+ */
+record PartitionWriter(
+        SegmentWriter writer, RowScheduler scheduler, BitSet excludedShards, boolean isKeyed, int maxBatchRowCount) {
     /** The edge of a window filters a whole partition by time, and a first execution looks up every partition. */
     static final int TARGET_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 2;
 
@@ -32,6 +38,43 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excl
 
     /** A partition is rewritten once one in this many of its rows is a removal. */
     private static final int MAX_ROWS_PER_REMOVAL = 6;
+
+    private record RemainingRows(EncodedBatch batch, BitSet canceledRows) {
+        int countRows() {
+            return batch.rowCount() - canceledRows.cardinality();
+        }
+
+        EncodedBatch selectRows() {
+            int[] rows = new int[countRows()];
+            for (int index = 0, row = -1; index < rows.length; index++) {
+                row = canceledRows.nextClearBit(row + 1);
+                rows[index] = row;
+            }
+            return batch.selectRows(rows, rows.length);
+        }
+    }
+
+    /** Like {@link #addRows}, in batches. The additions come first, so that every removal finds its version. */
+    List<List<Partition>> addReads(List<Partition> partitions, List<SegmentRead> reads, Positions positions) {
+        List<List<Partition>> results = addRows(partitions, SignedRows.createEmpty(), positions);
+        for (List<SegmentRead> batch : Batching.divideByWeight(
+                reads.stream()
+                        .sorted(Comparator.comparing(SegmentRead::isRemoval))
+                        .toList(),
+                read -> read.segment().weight(),
+                maxBatchRowCount)) {
+            SignedRows rows = scheduler.runInBackground(
+                    () -> SegmentRead.listRows(batch, writer.layout().columns()));
+            Iterator<List<Partition>> written = addRows(
+                            results.stream().flatMap(List::stream).toList(), rows, positions)
+                    .iterator();
+            results = Transforms.mapList(
+                    results,
+                    parts ->
+                            parts.stream().flatMap(_ -> written.next().stream()).toList());
+        }
+        return results;
+    }
 
     /** Returns what becomes of each of the sorted {@code partitions} with its share of {@code rows}, at {@code positions}. */
     List<List<Partition>> addRows(List<Partition> partitions, SignedRows rows, Positions positions) {
@@ -137,11 +180,16 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excl
 
     private Partition writePartition(Partition template, long start, long end, SignedRows rows) {
         SegmentWriter target = writer.withMedium(template.medium());
-        SignedRows remaining = isKeyed || rows.removed().isEmpty()
-                ? new SignedRows(cancelRemovals(rows), List.of())
-                : ErasedRows.cancelRemovals(rows, writer.layout());
-        List<Segment> segments = new ArrayList<>(target.writeSegments(remaining.added(), false));
-        segments.addAll(target.writeSegments(remaining.removed(), true));
+        List<Segment> segments = new ArrayList<>();
+        if (isKeyed && !rows.removed().isEmpty()) {
+            Batching.divideByWeight(cancelRemovals(rows), RemainingRows::countRows, maxBatchRowCount)
+                    .forEach(batches -> segments.addAll(
+                            target.writeSegments(Transforms.mapList(batches, RemainingRows::selectRows), false)));
+        } else {
+            SignedRows remaining = rows.removed().isEmpty() ? rows : ErasedRows.cancelRemovals(rows, writer.layout());
+            segments.addAll(target.writeSegments(remaining.added(), false));
+            segments.addAll(target.writeSegments(remaining.removed(), true));
+        }
         return new Partition(
                 start,
                 end,
@@ -153,29 +201,33 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler, BitSet excl
     }
 
     /** A removal has the time of the version that it removes, so both are in one partition. */
-    private List<EncodedBatch> cancelRemovals(SignedRows rows) {
-        if (rows.removed().isEmpty()) {
-            return rows.added();
-        }
+    private List<RemainingRows> cancelRemovals(SignedRows rows) {
         int column = writer.layout().columns().indexOf(HiddenColumn.ROW_IDENTITY.getIndex());
-        Vector identities = new ColumnConcatenator().readColumn(rows.removed(), column, DataType.BIGINT);
-        GroupIndex removed = new GroupIndex(List.of(DataType.BIGINT));
-        removed.setExpectedSize(identities.size());
-        removed.addAll(Batch.of(identities), new int[identities.size()]);
-        ArrayPool pool = ArrayPool.createAllocating();
-        List<EncodedBatch> remaining = new ArrayList<>();
-        for (EncodedBatch batch : rows.added()) {
-            int[] ids = removed.findAll(Batch.of(batch.decodeColumn(column, pool)));
-            int count = 0;
-            for (int row = 0; row < ids.length; row++) {
-                if (ids[row] == GroupIndex.ABSENT) {
-                    ids[count++] = row;
+        List<RemainingRows> remaining =
+                Transforms.mapList(rows.added(), batch -> new RemainingRows(batch, new BitSet(batch.rowCount())));
+        ArrayPool pool = ArrayPool.createRecycling();
+        // An identity in an index takes several times the heap of a row number.
+        for (List<EncodedBatch> removals :
+                Batching.divideByWeight(rows.removed(), EncodedBatch::rowCount, maxBatchRowCount / 2)) {
+            Vector identities = new ColumnConcatenator().readColumn(removals, column, DataType.BIGINT);
+            GroupIndex removed = new GroupIndex(List.of(DataType.BIGINT));
+            removed.setExpectedSize(identities.size());
+            removed.addAll(Batch.of(identities), new int[identities.size()]);
+            for (RemainingRows added : remaining) {
+                int[] ids = removed.findAll(Batch.of(added.batch.decodeColumn(column, pool)));
+                for (int row = 0; row < added.batch.rowCount(); row++) {
+                    if (ids[row] != GroupIndex.ABSENT) {
+                        added.canceledRows.set(row);
+                    }
                 }
+                pool.releaseArrays();
             }
-            remaining.add(batch.selectRows(ids, count));
         }
-        long canceledCount = EncodedBatch.countRows(rows.added()) - EncodedBatch.countRows(remaining);
-        checkState(canceledCount == identities.size(), "%s removals matched %s rows", identities.size(), canceledCount);
+        long removalCount = EncodedBatch.countRows(rows.removed());
+        long canceledCount = remaining.stream()
+                .mapToLong(added -> added.canceledRows.cardinality())
+                .sum();
+        checkState(canceledCount == removalCount, "%s removals matched %s rows", removalCount, canceledCount);
         return remaining;
     }
 

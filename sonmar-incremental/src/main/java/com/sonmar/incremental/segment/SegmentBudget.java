@@ -38,9 +38,14 @@ final class SegmentBudget {
         return medium == Medium.DISK ? diskLimitBytes : limitBytes;
     }
 
+    /** Returns the limit of all tables' changes. */
+    long getMaxChangeBytes() {
+        return (long) (MAX_TOTAL_CHANGES_FRACTION * limitBytes);
+    }
+
     /** Returns the limit of one table's changes: its max-min fair share, given the size of each other table's. */
     long computeChangeLimitBytes(Collection<Long> otherTableBytes) {
-        long remainingBytes = (long) (MAX_TOTAL_CHANGES_FRACTION * limitBytes);
+        long remainingBytes = getMaxChangeBytes();
         int tableCount = otherTableBytes.size() + 1;
         for (long byteCount : otherTableBytes.stream().sorted().toList()) {
             remainingBytes -= Math.min(byteCount, remainingBytes / tableCount);

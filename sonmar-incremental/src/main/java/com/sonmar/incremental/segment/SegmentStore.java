@@ -33,7 +33,7 @@ final class SegmentStore implements AutoCloseable {
 
     SegmentStore(StoreSource source, SegmentBudget budget) {
         this.source = source;
-        changes = new ChangeLog(source, this::listRequiredTimes);
+        changes = new ChangeLog(source, this::listRequiredTimes, budget);
         loader = new PartitionLoader(source, partitions, changes, budget);
     }
 

@@ -30,7 +30,7 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     static final int MAX_ROW_COUNT = Math.clamp(HeapLimit.SEGMENT_WRITE.getBytes() / 64, 1 << 16, 1 << 20);
 
     /** A smaller segment is merged within seconds, so it is cheaper on the heap. */
-    private static final int MIN_OFF_HEAP_BYTES = 256 << 10;
+    private static final int MIN_OFF_HEAP_BYTES = MAX_ROW_COUNT / 4;
 
     private static final int MAX_NARROW_COLUMN_COUNT = 32;
     private static final int MIN_FILE_BYTES = 16 << 10;

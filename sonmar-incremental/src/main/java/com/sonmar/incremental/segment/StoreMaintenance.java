@@ -6,7 +6,6 @@ import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.union.SignedRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -126,13 +125,8 @@ final class StoreMaintenance {
             return;
         }
         reads.replaceAll(read -> read.excludeShards(source.getExcludedShards()));
-        SignedRows rows = reads.isEmpty()
-                ? SignedRows.createEmpty()
-                : source.getContext()
-                        .scheduler()
-                        .runInBackground(() -> SegmentRead.listRows(reads, SegmentLayout.appendShardColumn(columns)));
         List<List<Partition>> results = source.createPartitionWriter(columns)
-                .addRows(Transforms.mapList(group, partition -> partition.withColumns(columns)), rows, target);
+                .addReads(Transforms.mapList(group, partition -> partition.withColumns(columns)), reads, target);
         partitions.replacePartitions(IntStream.range(0, group.size())
                 .mapToObj(index -> new PartitionMap.Replacement(List.of(group.get(index)), results.get(index)))
                 .toList());

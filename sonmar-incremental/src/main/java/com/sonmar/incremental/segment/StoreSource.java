@@ -218,7 +218,8 @@ final class StoreSource {
                 createWriter(SegmentLayout.appendShardColumn(columns)),
                 context.scheduler(),
                 excludedShards,
-                getTable().isKeyed());
+                getTable().isKeyed(),
+                RangeReader.MAX_BUFFERED_ROW_COUNT);
     }
 
     SegmentWriter createWriter(List<Integer> writtenColumns) {

@@ -43,7 +43,7 @@ class FilePreloadTest {
                             source.getShards(),
                             List.of(4),
                             Long.MAX_VALUE,
-                            new ChangeSetReader(source, source.getDemand()::getTimes).createSearchFilter(),
+                            new ChangeSetReader(source, source.getDemand()::getTimes, 0, 0).createSearchFilter(),
                             Supplier::get);
 
             assertThat(files.stream().filter(file -> readNames.contains(getFileName(file.path()))))

@@ -13,18 +13,20 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
+import com.sonmar.union.ChangeLimits;
 import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The rows that the end of a tail adds, and the tail rows that it removes. Each has the requested columns, and then the
+ * The rows that some chunks at the end of a tail add, and the tail rows that it removes. Each has the requested columns, and then the
  * shard and the position of its change. A delete, or a row that its own entry supersedes, is neither added nor removed.
  */
 public final class TailChanges {
@@ -39,35 +41,50 @@ public final class TailChanges {
     /** Numbered from the start of the first chunk, as if all chunks were full. */
     private final LongStream.Builder previousRows = LongStream.builder();
 
+    private final OptionalInt nextChunkIndex;
+
     /**
      * @param chunks consecutive
      * @param tail starts at a snapshot's coverage
-     * @param excessListener receives the {@link ExcessBytes} of the rows, and may throw
+     * @param firstChunkIndex that of {@link #getNextChunkIndex}, or 0
      */
     TailChanges(
             TableDefinition table,
             List<TailChunk> chunks,
             LogRange tail,
             long startPosition,
+            int firstChunkIndex,
             List<Integer> columns,
-            LongConsumer excessListener) {
-        this.excessListener = excessListener;
+            ChangeLimits limits) {
+        excessListener = limits::addExcessBytes;
         this.table = table;
         this.tail = tail;
         this.columns = columns;
         int index = BinarySearch.findPartitionPoint(
-                0, chunks.size(), chunk -> chunks.get(chunk).getLastPosition() < startPosition);
+                firstChunkIndex, chunks.size(), chunk -> chunks.get(chunk).getLastPosition() < startPosition);
         long firstTailRow = table.isKeyed() && index < chunks.size() ? findFirstTailRow(chunks) : 0;
+        OptionalInt refusedIndex = OptionalInt.empty();
         for (; index < chunks.size() && chunks.get(index).getFirstPosition() < tail.end(); index++) {
             TailChunk chunk = chunks.get(index);
-            int[] changedRows = IntStream.range(chunk.countRowsBefore(startPosition), chunk.countRowsBefore(tail.end()))
-                    .toArray();
+            int startRow = chunk.countRowsBefore(startPosition);
+            int endRow = chunk.countRowsBefore(tail.end());
+            if (!limits.tryAddChanges(endRow - startRow)) {
+                refusedIndex = OptionalInt.of(index);
+                break;
+            }
+            int[] changedRows = IntStream.range(startRow, endRow).toArray();
             if (table.isKeyed()) {
                 findPreviousRows(chunk, changedRows, (long) index * TailChunk.CAPACITY, firstTailRow);
             }
             addRows(chunk, table.isKeyed() ? selectVersions(chunk, changedRows) : changedRows);
         }
+        nextChunkIndex = refusedIndex;
         removePreviousRows(chunks);
+    }
+
+    /** Returns the index of the first chunk that the limits have refused; nothing if all changes were read. */
+    public OptionalInt getNextChunkIndex() {
+        return nextChunkIndex;
     }
 
     public int getShard() {

@@ -14,13 +14,13 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChangeLog;
 import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
+import com.sonmar.union.ChangeLimits;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one table in one log range. It stays readable, with the same result, while its tail grows or is trimmed. */
@@ -123,8 +123,13 @@ public final class TailView implements KeyChangeLog {
         return offsets;
     }
 
-    /** Returns the changes from {@code startPosition} on. The view must start at a snapshot's coverage. */
-    public TailChanges readChanges(long startPosition, List<Integer> columns, LongConsumer excessListener) {
+    /**
+     * Returns the changes from {@code startPosition} on that {@code limits} admit. The view must start at a snapshot's coverage.
+     *
+     * @param firstChunkIndex 0, or {@link TailChanges#getNextChunkIndex} of this view's previous result
+     */
+    public TailChanges readChanges(
+            long startPosition, int firstChunkIndex, List<Integer> columns, ChangeLimits limits) {
         List<TailChunk> chunks = new AbstractList<>() {
             @Override
             public TailChunk get(int index) {
@@ -136,7 +141,7 @@ public final class TailView implements KeyChangeLog {
                 return sealedChunks.size() + (openChunk == null ? 0 : 1);
             }
         };
-        return new TailChanges(table, chunks, range, startPosition, columns, excessListener);
+        return new TailChanges(table, chunks, range, startPosition, firstChunkIndex, columns, limits);
     }
 
     @Override

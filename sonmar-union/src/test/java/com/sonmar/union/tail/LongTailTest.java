@@ -70,7 +70,7 @@ class LongTailTest {
             TailView view = tail.getView().narrow(new LogRange(0, start, end));
             List<List<Object>> changedRows = new ArrayList<>();
             for (EncodedBatch rows :
-                    view.readChanges(start, COLUMNS, _ -> {}).getRows().added()) {
+                    view.readChanges(start, 0, COLUMNS, _ -> true).getRows().added()) {
                 addRows(rows.decodeRows(), changedRows);
             }
             long[] counts = new long[BUCKET_COUNT];

@@ -86,7 +86,7 @@ class TailHeapBudgetTest {
 
             SignedRows changes = tails.get(index)
                     .getView()
-                    .readChanges(end - 1, List.of(0, 1), _ -> {})
+                    .readChanges(end - 1, 0, List.of(0, 1), _ -> true)
                     .getRows();
             assertThat(toMap(changes.removed().stream()
                             .map(EncodedBatch::decodeRows)
