@@ -41,3 +41,12 @@ A query with a barrier reports no counts instead. Its duration, its join order a
 | Any other under such a policy | Incremental | Computed at each refresh |
 | A first execution over long history, with computed filters, keys or arguments | A cube for all tenants | A cube for each tenant, and the history on disk from 32 shapes on. No cube under a policy on the time column. |
 | Over a barrier view with `HAVING`, `DISTINCT ON` or a set-returning function | Its filters reached the scan | The view is computed whole. Its own aggregation is still incremental. |
+
+Measured on 1M rows, with 100 inserted before each refresh: the median of 60 executions in ms, in three alternating rounds, on a 32-core machine that others kept at a load average of 50 to 130. Only the third row differs by more than the rounds do.
+
+| Query | 0.4.0 | Now |
+| --- | --- | --- |
+| `sum(amount * 2)` by store, under `tenant = current_user` | 14.4, 10.9, 10.1 | 13.5, 12.1, 10.5 |
+| `sum(amount)` by store, under `expires > now()` | 10.5, 8.4, 8.0 | 11.4, 9.8, 9.4 |
+| `sum(amount * 2)` by store, under `expires > now()`. Its cost now grows with the window. | 9.9, 6.1, 8.5 | 14.4, 19.6, 16.5 |
+| An uncached scan with `lower(body) = 'body3'`, which no longer reads [unused dictionary entries](bugs/dictionary-entry-reveals-hidden-value.md) | 13.6, 13.1, 8.4 | 14.4, 12.8, 11.5 |

@@ -229,7 +229,10 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
         } catch (ViewMirror.ExpiredVersionException _) {
             return Optional.empty();
         } catch (SonmarException e) {
-            if (ApplyExecutor.isDataError(e) || e.getState() == SqlState.OUT_OF_MEMORY) {
+            // A value too can be unsupported, such as the name of an encoding.
+            if (ApplyExecutor.isDataError(e)
+                    || e.getState() == SqlState.OUT_OF_MEMORY
+                    || e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
                 return Optional.empty();
             }
             throw e;

@@ -141,6 +141,15 @@ class SecurityBarrierTest {
         }
     }
 
+    /** Without a barrier, a mirror may have the rows that a query's first condition removes. Their errors must not count. */
+    @Test
+    void ordinaryConditionWithTheCurrentTimeGuardsTheNextOne() throws SQLException {
+        String query = "SELECT count(*) FROM recent_toxic WHERE expires > now() AND " + CONDITIONS.get(5);
+        for (int execution = 0; execution < 6; execution++) {
+            assertThat(admin.queryValue(query)).isEqualTo("4000");
+        }
+    }
+
     @Test
     void summaryHidesRows() throws SQLException {
         createTablePair("summarized_#", 4000, Duration.ofDays(3));
