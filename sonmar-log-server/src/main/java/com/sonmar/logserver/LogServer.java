@@ -205,6 +205,7 @@ public final class LogServer {
                 context.self(),
                 context.wal().isWritable(),
                 context.wal().getHeadroomBytes(),
+                context.wal().getFreeBytes() < walBytes / 3,
                 context.wal().isSlow(),
                 isDraining,
                 liveIncarnations,

@@ -3,6 +3,7 @@ package com.sonmar.log;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
@@ -19,10 +20,16 @@ import org.slf4j.LoggerFactory;
 public record CatalogCommitter(LogClient log, CatalogStore catalogStore) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogCommitter.class);
 
-    /** Lets {@code catalogStore} end the pending changes of failed processes through {@code log}. */
+    /** Lets {@code catalogStore} end the pending changes of failed processes through {@code log}, and refuse DDL for which that has no room. */
     public static void connectCatalog(CatalogStore catalogStore, LogClient log) {
         catalogStore.setArbiter(
                 version -> Futures.getResult(log.writeBarrier(version)).commitId());
+        catalogStore.setLogSpaceCheck(() -> {
+            if (log.getSpace() == LogSpace.EXHAUSTED) {
+                throw SqlState.DISK_FULL.toException(
+                        "cannot change the catalog: the log's disks are full, and the rest of log.min-free-size is kept for a trim");
+            }
+        });
     }
 
     /** Returns a barrier's payload. */

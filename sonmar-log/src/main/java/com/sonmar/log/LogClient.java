@@ -52,6 +52,9 @@ public interface LogClient extends LogReader {
     /** Discards the entries and commit records before the cut with {@code cutPositions}, and the parts that no later record can list. */
     CompletableFuture<Void> trim(List<Long> cutPositions);
 
+    /** Returns what the last cut round has reported, without a remote call. */
+    LogSpace getSpace();
+
     /** Returns whether the data shards may still have idempotency keys of a release without a commit shard. It does not block. */
     boolean mayHaveLegacyKeys();
 

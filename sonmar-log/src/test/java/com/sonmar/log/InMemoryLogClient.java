@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log in one process's memory, with no replication, for the tests of other modules. */
 public final class InMemoryLogClient implements LogClient {
+    private volatile LogSpace space = LogSpace.SUFFICIENT;
+
     private static final class Shard {
         final List<LogPart> stagedParts = new ArrayList<>();
         final List<DataEntry> entries = new ArrayList<>();
@@ -235,6 +237,15 @@ public final class InMemoryLogClient implements LogClient {
                         request.tableId(),
                         request.maxBytes(),
                         Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())))));
+    }
+
+    public void setSpace(LogSpace newSpace) {
+        space = newSpace;
+    }
+
+    @Override
+    public LogSpace getSpace() {
+        return space;
     }
 
     @Override

@@ -67,6 +67,9 @@ public interface CatalogStore {
     /** Sets what decides the pending changes that this process ends. */
     void setArbiter(ChangeArbiter arbiter);
 
+    /** Sets what throws if the log has no room for the barrier of DDL. Removals and withdrawals of access are exempt. */
+    void setLogSpaceCheck(Runnable check);
+
     /**
      * Throws SQLSTATE 53200 unless {@code edits} only remove objects, or fit the limit of DDL. It keeps the room beyond that limit, which
      * empty versions and withdrawals of access may take, for tiering and for superusers.

@@ -40,7 +40,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder releases
@@ -74,9 +73,6 @@ public final class TieringNode implements RoleService {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     private final long startNanos = System.nanoTime();
-
-    /** The cut of the previous successful offload job; null before it. */
-    private @Nullable List<Long> offloadPositions;
 
     private TieringNode(NodeContext node, LogClient log, Runnable closeLog) {
         this.closeLog = closeLog;
@@ -203,8 +199,14 @@ public final class TieringNode implements RoleService {
                 .register(
                         MaintenanceRequest.BACKUP_METHOD,
                         _ -> CompletableFuture.supplyAsync(this::backUpCluster, executor));
+        LogTrimmer.Periods periods = new LogTrimmer.Periods(
+                context.settings().get(TieringSettings.OFFLOAD_INTERVAL),
+                getExpiryInterval(context.settings()),
+                LogTrimmer.MAX_SHARD_IDLE_TIME);
+        LogTrimmer trimmer = new LogTrimmer(
+                walClient, context.offloadStore().getCuts(), new Expiry(context)::trimOffloadedLog, periods);
         executor.execute(new PeriodicJob(
-                "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), this::trimOldEntries));
+                "Log offload", periods.getCheckInterval(), () -> trimmer.runCheck(isAssignedHere(SHARED_EXPIRY_ID))));
         return this;
     }
 
@@ -217,15 +219,6 @@ public final class TieringNode implements RoleService {
                             context.storeVerifier().requireVerified();
                             return handler.apply(request);
                         }));
-    }
-
-    /** Trims what was already committed at the previous call. */
-    private void trimOldEntries() {
-        List<Long> positions = Futures.getResult(walClient.runCutRound()).positions();
-        if (offloadPositions != null && isAssignedHere(SHARED_EXPIRY_ID)) {
-            new Expiry(context).trimOffloadedLog(offloadPositions);
-        }
-        offloadPositions = positions;
     }
 
     private boolean backUpCluster() {

@@ -38,7 +38,7 @@ public final class TieringSettings {
     public static final Setting<Duration> OFFLOAD_INTERVAL = Setting.ofDuration(
             "tiering.offload-interval",
             "2m",
-            "Log nodes discard entries when they are between one and two intervals old. The object store has those that a cut or an untiered table still needs.");
+            "Log nodes discard entries when they are between one and two intervals old, or earlier if a disk is three quarters full. The object store has those that a cut or an untiered table still needs.");
 
     public static final Setting<Duration> RETENTION_INTERVAL = Setting.ofDuration(
             "tiering.retention-interval",

@@ -1,11 +1,13 @@
 package com.sonmar.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -15,12 +17,14 @@ import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogRegister;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.logoffload.SegmentRetention;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.RegisterCopy;
 import java.nio.file.Path;
@@ -118,6 +122,17 @@ class BackupTest {
             assertThat(result.entries()).hasSize(1);
             assertThat(result.nextPosition()).isEqualTo(1);
         });
+    }
+
+    @Test
+    void ddlLeavesTheLogRoomForTheBarrierOfABackup() {
+        fixture.log.setSpace(LogSpace.EXHAUSTED);
+        CatalogStore catalog = fixture.metadata.getCatalogStore();
+
+        assertThatThrownBy(() -> fixture.createTable(COLUMNS, List.of(), null))
+                .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
+        catalog.setTieringPaused(table.id(), false);
+        assertThat(catalog.dropTable(table.id()).getTables()).isEmpty();
     }
 
     @Test

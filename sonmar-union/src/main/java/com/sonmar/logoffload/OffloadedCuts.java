@@ -8,6 +8,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.CutPositions;
 import com.sonmar.log.ShardPositions;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The cuts of past backups, at which a tiering round can end after their commit records are trimmed. Methods block. */
@@ -31,6 +32,21 @@ public record OffloadedCuts(ObjectStore store, String rootLocation) {
                 throw e;
             }
             return laterCut;
+        }
+    }
+
+    /** Returns the positions of the stored cut that {@code laterCount} others follow. */
+    public Optional<List<Long>> findEarlierCut(long laterCount) {
+        try {
+            return listSums(Long.MAX_VALUE).reversed().stream()
+                    .skip(laterCount)
+                    .findFirst()
+                    .map(sum -> readCut(sum).positions());
+        } catch (SonmarException e) {
+            if (!ObjectStore.isDamage(e)) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 

@@ -11,6 +11,7 @@ import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogRegister;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -63,6 +64,11 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     @Override
     public CompletableFuture<Barrier> writeBarrier(long catalogVersion) {
         return walClient.writeBarrier(catalogVersion);
+    }
+
+    @Override
+    public LogSpace getSpace() {
+        return walClient.getSpace();
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.sonmar.logserver.commit;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CutPositions;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.CommitRecord;
@@ -25,6 +26,7 @@ public final class CommitLeader implements LeaderRole {
     private final RecordWriter writer;
     private final CommitValidator validator;
     private final RecordTrimmer trimmer;
+    private LogSpace space;
 
     CommitLeader(ReplicationContext context, Leader leader, RecordReader reader, CommitState state) {
         this.context = context;
@@ -34,6 +36,18 @@ public final class CommitLeader implements LeaderRole {
         writer = new RecordWriter(context.loop(), leader, state);
         validator = new CommitValidator(context, leader, writer);
         trimmer = new RecordTrimmer(context.loop(), leader, writer, reader);
+        space = estimateSpace();
+    }
+
+    private LogSpace estimateSpace() {
+        return context.peers().estimateSpace(leader.getRecord().epoch().replicas());
+    }
+
+    /** Makes the trim positions at least {@code positions}. */
+    void raiseTrimPositions(List<Long> positions) {
+        if (!isAtLeast(state.getTrimPositions(), positions)) {
+            writer.appendRetention(new CommitRecord.Retention(false, positions, Map.of(), List.of()));
+        }
     }
 
     static boolean isAtLeast(List<Long> positions, List<Long> minPositions) {
@@ -47,6 +61,7 @@ public final class CommitLeader implements LeaderRole {
                         - context.options().keys().retention().toNanos());
         validator.runTick();
         trimmer.runTick();
+        space = estimateSpace();
     }
 
     /** {@code proposals} are the decoded ones of {@code request}. */
@@ -60,7 +75,8 @@ public final class CommitLeader implements LeaderRole {
                 leader.getRecord().epoch().number(),
                 leader.getCommits().getCommittedEnd(),
                 writer.getCommittedCut(),
-                writer.findChangedSlots(request.previousRecordEnd()));
+                writer.findChangedSlots(request.previousRecordEnd()),
+                space);
     }
 
     public CompletableFuture<Barrier> writeBarrier(Barrier barrier) {
@@ -111,9 +127,7 @@ public final class CommitLeader implements LeaderRole {
             // A mere read of the trim positions also works while no record can commit.
             return CompletableFuture.completedFuture(new ClientProtocol.Positions(state.getTrimPositions()));
         }
-        if (!isAtLeast(state.getTrimPositions(), positions)) {
-            writer.appendRetention(new CommitRecord.Retention(false, positions, Map.of(), List.of()));
-        }
+        raiseTrimPositions(positions);
         return replyAfterCommit(new ClientProtocol.Positions(state.getTrimPositions()));
     }
 

@@ -12,6 +12,7 @@ import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.logserver.replication.ReplicationContext;
 import com.sonmar.logserver.replication.RollbackReporter;
 import com.sonmar.logserver.replication.ShardService;
+import com.sonmar.logserver.storage.PositionMap;
 import com.sonmar.logserver.wal.LogKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,10 +47,27 @@ public final class CommitShardService implements ShardService<CommitLeader> {
             appendFirstRecord(leader);
         }
         CommitState state = index.findState();
-        return state == null || index.getRecordEnd() != leader.getAppendedEnd()
-                ? null
-                : new CommitLeader(
-                        context, leader, reader, state.createCopy(context.loop().getNanos()));
+        if (state == null || index.getRecordEnd() != leader.getAppendedEnd()) {
+            return null;
+        }
+        CommitLeader role = new CommitLeader(
+                context, leader, reader, state.createCopy(context.loop().getNanos()));
+        role.raiseTrimPositions(IntStream.range(0, leader.getRecord().shard())
+                .mapToObj(this::findFirstStoredPosition)
+                .toList());
+        return role;
+    }
+
+    /** Returns the position after the last one whose part is gone. A restore keeps the backup's records also if no disk had their parts. */
+    private long findFirstStoredPosition(int shard) {
+        ShardRecord record = context.directory().findRecord(shard);
+        PositionMap map = index.getPositionMap(shard);
+        for (long position = map.getEndPosition(); record != null && position > map.getStartPosition(); position--) {
+            if (map.getIndex(position - 1) < record.trimPosition()) {
+                return position;
+            }
+        }
+        return 0;
     }
 
     /** Does nothing until every data shard has an origin. A barrier that only some of them have counts, since its commit is final. */

@@ -2,6 +2,7 @@ package com.sonmar.logserver.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
@@ -189,6 +190,21 @@ public final class PeerMonitor {
 
     public List<PeerProtocol.NodeStatus> getLiveStatuses() {
         return liveNodes.values().stream().map(LiveNode::status).toList();
+    }
+
+    /** Returns how full the disks of the live nodes are. A commit needs two of {@code commitReplicas}. */
+    public LogSpace estimateSpace(List<Replica> commitReplicas) {
+        List<PeerProtocol.NodeStatus> statuses = commitReplicas.stream()
+                .flatMap(replica -> findStatus(replica).stream())
+                .toList();
+        long exhaustedCount =
+                statuses.stream().filter(status -> status.headroomBytes() <= 0).count();
+        if (exhaustedCount > 0 && statuses.size() - exhaustedCount < 2) {
+            return LogSpace.EXHAUSTED;
+        }
+        return getLiveStatuses().stream().anyMatch(PeerProtocol.NodeStatus::isLowOnSpace)
+                ? LogSpace.LOW
+                : LogSpace.SUFFICIENT;
     }
 
     DiskBudget getDiskBudget() {

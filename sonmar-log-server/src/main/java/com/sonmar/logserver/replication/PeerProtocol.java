@@ -67,6 +67,7 @@ public final class PeerProtocol {
             Replica replica,
             boolean isWritable,
             long headroomBytes,
+            boolean isLowOnSpace,
             boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,

@@ -196,7 +196,12 @@ public final class WriteAheadLog {
     public boolean isWritable() {
         boolean isStalled = (isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT))
                 || (pendingReadCount > 0 && loop.hasElapsed(lastReadProgressNanos, READ_STALL_TIMEOUT));
-        return !hasWriteFailure && !isStalled && pool.getFreeBytes() >= queuedBytes + reservedBytes;
+        return !hasWriteFailure && !isStalled && getFreeBytes() >= 0;
+    }
+
+    /** Returns how much more may be appended before the disk counts as full. */
+    public long getFreeBytes() {
+        return pool.getFreeBytes() - queuedBytes - reservedBytes;
     }
 
     /** Returns how much more may be appended, such that a trim is still possible. */

@@ -3,6 +3,7 @@ package com.sonmar.log.client;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.CutRound;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.TableVersions;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.Replica;
@@ -35,6 +36,7 @@ final class CutRoundRunner {
     private @Nullable Round currentRound;
     private boolean isResendScheduled;
     private volatile long recordEnd;
+    private volatile LogSpace space = LogSpace.SUFFICIENT;
     private TableVersions tableVersions = TableVersions.ofAll(0);
 
     CutRoundRunner(ClientContext context) {
@@ -44,6 +46,11 @@ final class CutRoundRunner {
     /** Returns the index after the commit record of the last round. It is thread-safe. */
     long getRecordEnd() {
         return recordEnd;
+    }
+
+    /** It is thread-safe. */
+    LogSpace getSpace() {
+        return space;
     }
 
     void addWaiter(CompletableFuture<CutRound> result) {
@@ -133,6 +140,7 @@ final class CutRoundRunner {
                 tableVersions =
                         tableVersions.advanceSlots(leader.recordEnd() < recordEnd ? -1L : leader.changedSlotMask());
                 recordEnd = leader.recordEnd();
+                space = leader.space();
                 context.raiseCommittedEnds(leader.cut().positions());
                 CutRound result = new CutRound(
                         List.copyOf(leader.cut().positions()), leader.cut().barrierVersion(), tableVersions);

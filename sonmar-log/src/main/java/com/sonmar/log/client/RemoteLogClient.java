@@ -15,6 +15,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogRegister;
 import com.sonmar.log.LogSettings;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -217,6 +218,11 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
         return new ListTablesCall(context, new ClientProtocol.ListTables(shard, fromPosition))
                 .start(context.requestTimeout());
+    }
+
+    @Override
+    public LogSpace getSpace() {
+        return cutRoundRunner.getSpace();
     }
 
     @Override

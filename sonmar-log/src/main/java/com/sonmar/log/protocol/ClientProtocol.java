@@ -3,6 +3,7 @@ package com.sonmar.log.protocol;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CutPositions;
+import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.RefusalReason;
@@ -109,7 +110,7 @@ public final class ClientProtocol {
      * @param recordEnd the index after the last committed record
      * @param changedSlotMask the slots of {@code TableVersions} that may have a part in a record from the previous end on
      */
-    public record LeaderConfirmation(long epoch, long recordEnd, CutPositions cut, long changedSlotMask)
+    public record LeaderConfirmation(long epoch, long recordEnd, CutPositions cut, long changedSlotMask, LogSpace space)
             implements CutReply {}
 
     public record FollowerConfirmation(long epoch) implements CutReply {}

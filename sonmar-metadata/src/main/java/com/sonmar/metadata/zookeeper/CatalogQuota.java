@@ -100,10 +100,16 @@ record CatalogQuota(CatalogCache cache, LongSupplier heapBytes) {
                 .map(CatalogChange::edit)
                 .filter(edit -> !edit.equals(CatalogEdit.NONE))
                 .toList();
-        if (edits.stream().allMatch(edit -> isRemoval(edit) || isWithdrawal(edit, latest))) {
+        if (!isDdl(edits, latest)) {
             return edits.isEmpty() || edits.stream().anyMatch(CatalogQuota::isRemoval) ? null : Priority.WITHDRAWAL;
         }
         return isTiering ? Priority.TIERING : getDdlPriority(changes);
+    }
+
+    /** Returns whether {@code edits} do more than remove objects and withdraw access. */
+    static boolean isDdl(List<CatalogEdit> edits, Catalog latest) {
+        return !edits.stream()
+                .allMatch(edit -> edit.equals(CatalogEdit.NONE) || isRemoval(edit) || isWithdrawal(edit, latest));
     }
 
     private static Priority getDdlPriority(List<CatalogChange> changes) {

@@ -44,6 +44,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     private final CatalogCache cache;
     private final CatalogQuota quota;
     private final PendingChanges pendingChanges;
+    private volatile Runnable logSpaceCheck = () -> {};
 
     /** {@code heapBytes} returns the smallest heap of a metadata server. */
     ZooKeeperCatalogStore(ZooKeeperSession session, LongSupplier heapBytes) {
@@ -93,10 +94,27 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     }
 
     @Override
+    public void setLogSpaceCheck(Runnable check) {
+        logSpaceCheck = check;
+    }
+
+    /** The log must take the barrier of each committed change, or no query could run, so a change is refused before its commit. */
+    private Function<Catalog, List<CatalogEdit>> addLogSpaceCheck(Function<Catalog, List<CatalogEdit>> createEdits) {
+        return latest -> {
+            List<CatalogEdit> edits = createEdits.apply(latest);
+            if (CatalogQuota.isDdl(edits, latest)) {
+                logSpaceCheck.run();
+            }
+            return edits;
+        };
+    }
+
+    @Override
     public PendingChange proposeChange(Function<Catalog, List<CatalogEdit>> createEdits, @Nullable TaskLease lease) {
         List<Op> leaseChecks = lease == null ? List.of() : ZooKeeperTaskLeases.createChecks(lease.getId());
         return session.run(
-                "change the catalog", zooKeeper -> pendingChanges.proposeChange(zooKeeper, createEdits, leaseChecks));
+                "change the catalog",
+                zooKeeper -> pendingChanges.proposeChange(zooKeeper, addLogSpaceCheck(createEdits), leaseChecks));
     }
 
     @Override
@@ -141,7 +159,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits) {
-        return new CatalogCommit(cache, quota, pendingChanges, createEdits, true, List.of()).execute(session);
+        return new CatalogCommit(cache, quota, pendingChanges, addLogSpaceCheck(createEdits), true, List.of())
+                .execute(session);
     }
 
     @Override

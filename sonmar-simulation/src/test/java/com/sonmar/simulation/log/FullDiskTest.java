@@ -6,6 +6,7 @@ import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
+import com.sonmar.log.LogSpace;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
@@ -49,6 +50,26 @@ class FullDiskTest {
             assertThat(cluster.hosts).allMatch(host -> host.server.isWritable());
         }
         writer.assertRetriesGetOriginalResults();
+    }
+
+    @Test
+    void cutRoundsReportTheSpaceBeforeBarriersTakeThatOfATrim() {
+        limitDisks(cluster.hosts);
+        assertThat(readSpace()).isEqualTo(LogSpace.SUFFICIENT);
+        writer.appendNewKeys(10_000);
+        assertThat(readSpace()).isEqualTo(LogSpace.LOW);
+
+        for (long version = 1; readSpace() != LogSpace.EXHAUSTED; version++) {
+            scheduler.getResult(client.writeBarrier(version));
+        }
+        writer.trimLog();
+        assertThat(readSpace()).isEqualTo(LogSpace.SUFFICIENT);
+    }
+
+    private LogSpace readSpace() {
+        scheduler.runFor(Duration.ofSeconds(1));
+        scheduler.getResult(client.runCutRound());
+        return client.getSpace();
     }
 
     @Test

@@ -3,10 +3,15 @@ package com.sonmar.testing.promises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.metadata.Role;
 import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.TestCluster;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +100,48 @@ class CorruptIndexRestoreTest {
             steps.startRemainingNodes();
             cluster.execute(insert);
             assertThat(cluster.queryRows("SELECT count(*) FROM orders")).containsExactly(List.of("200"));
+        }
+    }
+
+    @Test
+    void logIsTrimmedPastThePartsThatNoDiskHas() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.LOG, 6)
+                .putSetting("log.shards", "12")
+                .putSetting("log.rebalance-delay", "2s")
+                .putSetting("tiering.offload-interval", "1h"))) {
+            List<String> keptNodes = new ArrayList<>();
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                await().atMost(Duration.ofMinutes(2)).until(() -> {
+                    List<List<String>> holders = Lists.transform(
+                            probe.listShardRecords(),
+                            record -> record.getHolders().stream()
+                                    .map(Replica::name)
+                                    .toList());
+                    keptNodes.clear();
+                    keptNodes.addAll(holders.getLast().subList(0, 2));
+                    return holders.stream().anyMatch(names -> Collections.disjoint(names, keptNodes));
+                });
+            }
+            String insert = "INSERT INTO orders SELECT generate_series(1, 1000)";
+            cluster.execute(
+                    "CREATE TABLE orders (id int) WITH (bucket_key = id)",
+                    insert,
+                    "CALL sonmar.save_cut('closing', sonmar.current_cut())",
+                    "CALL sonmar.backup()",
+                    insert,
+                    "CALL sonmar.tier('orders')",
+                    "CALL sonmar.backup()",
+                    insert,
+                    "CALL sonmar.backup()");
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata(keptNodes.toArray(String[]::new));
+            assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 1 tables");
+            steps.startRemainingNodes();
+
+            cluster.execute(insert, "CALL sonmar.backup()");
+            assertThat(cluster.queryRows("SELECT count(*) FROM orders")).containsExactly(List.of("4000"));
+            assertThat(cluster.queryRows("SELECT /*+ cut('closing') */ count(*) FROM orders"))
+                    .containsExactly(List.of("1000"));
         }
     }
 
