@@ -102,7 +102,10 @@ final class LogTrimmer {
                 .toList();
         if (!parts.isEmpty() && log.getSpace() == LogSpace.SUFFICIENT) {
             Futures.getResult(log.commit(CommitRequest.createBuilder(round.barrierVersion())
- .addParts(log.stageParts(parts).stream().map(Futures::getResult).toList()).buildRequest()));
+                    .addParts(log.stageParts(parts).stream()
+                            .map(Futures::getResult)
+                            .toList())
+                    .buildRequest()));
         }
     }
 }

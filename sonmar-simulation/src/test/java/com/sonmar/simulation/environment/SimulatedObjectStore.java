@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -177,7 +178,8 @@ public final class SimulatedObjectStore {
                     try {
                         return getObject(request.httpRequest());
                     } catch (AwsServiceException e) {
-                        return createResponse(e.statusCode(), new byte[0]);
+                        String body = e.statusCode() == 404 ? "<Error><Code>NoSuchKey</Code></Error>" : "";
+                        return createResponse(e.statusCode(), body.getBytes(StandardCharsets.UTF_8));
                     } catch (SdkClientException e) {
                         throw new IOException(e.getMessage(), e);
                     }
