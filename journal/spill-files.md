@@ -59,6 +59,9 @@ The scan reads three columns of an append-only tail of 16M rows without the cach
 Dropping every append-only chunk would need no disk, but makes a scan nine times as costly, and loads the log nodes. That is why the files come first.
 A spilled hash table costs 4.7 µs a change, for one page written and one read. That is about 200,000 changes a second and core, where the brief has 19,000 in each of 16 shards.
 
+A cached read costs 2.6 µs for a few bytes, and 9 µs for a column's block of 16 kB. The [history on disk](history-on-disk.md) pays that for each block and column that a new panel reads, where a mapping cost nearly nothing.
+Its effect on a cold start was not measured: a pair of benchmark runs overlapped different loads of the host.
+
 The next runs have a budget of 512 MiB, 210 MB of segments, 64 MB of page cache and a disk of 40 MB/s, with tiering paused for 135 s. The first row is the tester's.
 
 | Version | Panels | Read from disk | Files after tiering has caught up |

@@ -5,4 +5,4 @@
 - **Cause:** Tails, marks, hash tables, key indexes and segments spilled through shared mappings. The kernel reports a failed writeback to nobody who only uses a mapping, and later reads the range's old content. Zeros meant "not superseded" and "key absent". The queries' `SpillFile` had no checksum either.
 - **Fix:** Nothing is mapped. `SpillExtent` reads and writes with system calls, and keeps each page's checksum in memory. A failed read fails its request with `58000` or its tiering round, and the owner of the bytes computes them again: a tail, the key indexes, the segment stores or the cubes. `SpillFile` verifies each batch. `KeyHashTable.findSlot` probes each slot at most once. See [spill-files.md](../spill-files.md).
 - **Cost:** Spilled data is slower to read than a cached page of a mapping; that entry has the numbers. Data in memory has one more indirection.
-- **Test:** `SpillFaultTest`, `SpillableMemoryTest.lostWritesFailTheReadAndReachOnlyTheOwner` and `SpillFileTest`.
+- **Test:** `SpillFaultTest`, `CubesTest.segmentsThatTheDiskHasLostAreLoadedAgain`, `SpillableMemoryTest.lostWritesFailTheReadAndReachOnlyTheOwner` and `SpillFileTest`.

@@ -4,6 +4,7 @@ import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.Lists;
@@ -23,8 +24,10 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.testsupport.SpillFileFaults;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,6 +38,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,13 +54,17 @@ class CubesTest {
 
     private final Random random = new Random(1);
     private final AtomicInteger scanCount = new AtomicInteger();
+
+    @TempDir
+    private Path directory;
+
     private TableFixture tables;
     private LocalWorker worker;
     private Cubes cubes;
     private Executor executor = Runnable::run;
 
     @BeforeEach
-    void createTables(@TempDir Path directory) throws IOException {
+    void createTables() throws IOException {
         tables = new TableFixture(directory, 1 << 28);
         tables.archiveEvents(drawRows(3000));
         worker = new LocalWorker(tables);
@@ -226,6 +235,23 @@ class CubesTest {
         assertThat(tables.getContext().memory().getSpilledBytes()).isPositive();
         assertThat(readCube("SELECT sum(id) FROM events", NOW, CubePurpose.FIRST_EXECUTION))
                 .isEqualTo(CacheOutcome.FIRST_EXECUTION);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void segmentsThatTheDiskHasLostAreLoadedAgain() throws IOException {
+        for (int threshold = 1; threshold < DiskHistory.MIN_SHAPE_COUNT; threshold++) {
+            checkCube(TOTALS + "0 AND amount > " + threshold);
+        }
+        String panel = "SELECT sum(id * amount) FROM events WHERE now() - t > interval '1 hour' AND store = 1";
+        checkHistory(panel, tables.getPositions(), CacheOutcome.FROM_DISK);
+
+        assertThat(SpillFileFaults.zeroSpillFiles(ProcessHandle.current().pid(), directory))
+                .isPositive();
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> readCube(panel, NOW, CubePurpose.REPEATED_EXECUTION) == CacheOutcome.FROM_DISK);
+        checkHistory(panel, tables.getPositions(), CacheOutcome.FROM_DISK);
     }
 
     private void checkCube(String sql) {

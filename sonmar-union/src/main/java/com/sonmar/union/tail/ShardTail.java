@@ -27,12 +27,6 @@ public final class ShardTail {
     /** After this many rows, a long read lets those of other tables have its permit. */
     private static final int ROWS_PER_PERMIT = 1 << 18;
 
-    /** The heap of a tail's objects and of its follower's stack. */
-    private static final int TAIL_BYTES = 8 << 10;
-
-    /** The heap of a sealed chunk's objects, with those that free its memory. */
-    private static final int CHUNK_BYTES = 1536;
-
     private final TableDefinition table;
     private final int shard;
     private final LogReader log;
@@ -136,11 +130,6 @@ public final class ShardTail {
         });
     }
 
-    /** Returns the heap that does not depend on the rows' values. */
-    long estimateFixedBytes() {
-        return TAIL_BYTES + (long) CHUNK_BYTES * published.getSealedChunkCount();
-    }
-
     long getOpenBytes() {
         return openBytes;
     }
@@ -164,7 +153,7 @@ public final class ShardTail {
         sealIfRequested(lockedWriter);
         if (!result.entries().isEmpty()) {
             memory.checkSpillShare();
-            heapBudget.checkGrowth(table, estimateFixedBytes());
+            heapBudget.checkGrowth(table, published.getSealedChunkCount());
             heapBudget.runDecoder(() -> {
                 appendEntries(lockedWriter, result.entries());
                 recordOpenBytes(lockedWriter);

@@ -33,11 +33,18 @@ final class TailHeapBudget {
 
     private static final Duration READ_QUEUE_TIMEOUT = Duration.ofMinutes(2);
 
-    /** A tail may grow to this many times the heap that remains, so the largest stop first. */
+    /** The heap of a tail's objects and of its follower's stack. */
+    private static final int TAIL_BYTES = 8 << 10;
+
+    /** The heap of a sealed chunk's objects, with those that free its memory. */
+    private static final int CHUNK_BYTES = 1536;
+
+    /** A tail's chunks may grow to this many times the heap that remains, so the largest stop first. */
     private static final int MAX_SHARE_TO_REMAINDER_RATIO = 4;
 
     private final MemoryAccount account;
-    private volatile long fixedBytes;
+    private volatile long totalChunkBytes;
+    private long countedBytes;
 
     /** By shard, so that an unavailable shard does not delay the others. */
     private final ConcurrentMap<Integer, Semaphore> readers = new ConcurrentHashMap<>();
@@ -65,18 +72,25 @@ final class TailHeapBudget {
         account = tree.getAccount(MemoryUse.TAILS);
     }
 
-    /** Records the sum of {@link ShardTail#estimateFixedBytes}. One thread calls it. */
-    void setFixedBytes(long totalBytes) {
-        account.addBytes(totalBytes - fixedBytes);
-        fixedBytes = totalBytes;
+    /** Counts the fixed costs of all tails and of their sealed chunks. One thread calls it. */
+    void setCounts(long tailCount, long chunkCount) {
+        totalChunkBytes = CHUNK_BYTES * chunkCount;
+        long byteCount = TAIL_BYTES * tailCount + CHUNK_BYTES * chunkCount;
+        account.addBytes(byteCount - countedBytes);
+        countedBytes = byteCount;
     }
 
-    /** Throws SQLSTATE 53000 if a tail of {@code table} whose fixed cost is {@code tailBytes} may not grow. */
-    void checkGrowth(TableDefinition table, long tailBytes) {
-        if (tailBytes / MAX_SHARE_TO_REMAINDER_RATIO > account.getLimitBytes() - Math.max(fixedBytes, tailBytes)) {
+    /**
+     * Throws SQLSTATE 53000 if a tail of {@code table} with {@code chunkCount} sealed chunks may not grow. The number of tails has no
+     * effect, because idle tables must not stop those in use.
+     */
+    void checkGrowth(TableDefinition table, long chunkCount) {
+        long tailBytes = CHUNK_BYTES * chunkCount;
+        long usedBytes = Math.max(totalChunkBytes, tailBytes);
+        if (tailBytes / MAX_SHARE_TO_REMAINDER_RATIO > Math.max(0, account.getLimitBytes() - usedBytes)) {
             throw SqlState.INSUFFICIENT_RESOURCES.toException(
-                    "the tail of table %s cannot grow: this worker's tails take %d of their %d bytes of heap; let tiering catch up, or add workers",
-                    table.name(), Math.max(fixedBytes, tailBytes), account.getLimitBytes());
+                    "the tail of table %s cannot grow: the chunks of this worker's tails take %d of their %d bytes of heap; let tiering catch up, or add workers",
+                    table.name(), usedBytes, account.getLimitBytes());
         }
     }
 

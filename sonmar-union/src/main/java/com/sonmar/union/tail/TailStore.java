@@ -13,6 +13,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -157,10 +158,11 @@ public final class TailStore {
                 return retained.isEmpty() ? null : retained;
             });
         }
-        heapBudget.setFixedBytes(entriesByKey.values().stream()
+        LongSummaryStatistics chunkCounts = entriesByKey.values().stream()
                 .flatMap(List::stream)
-                .mapToLong(entry -> entry.tail.estimateFixedBytes())
-                .sum());
+                .mapToLong(entry -> entry.tail.getView().getSealedChunkCount())
+                .summaryStatistics();
+        heapBudget.setCounts(chunkCounts.getCount(), chunkCounts.getSum());
     }
 
     /** Prefers the tail that has read furthest, so that older ones fall idle. */

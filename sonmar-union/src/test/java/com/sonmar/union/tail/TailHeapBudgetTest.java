@@ -132,7 +132,7 @@ class TailHeapBudgetTest {
     }
 
     @Test
-    void tailsStopGrowingAtTheLimitOfTheirFixedCostsAndTheLargestFirst() {
+    void onlyTheChunksOfTailsStopTheirGrowth() {
         MemoryTree tree = new MemoryTree(64 << 20);
         MemoryAccount account = tree.getAccount(MemoryUse.TAILS);
         // Each entry becomes a chunk.
@@ -146,12 +146,12 @@ class TailHeapBudgetTest {
         }
         long end = appendEntry(large, new long[] {0}, 2);
 
-        budget.setFixedBytes(account.getLimitBytes() - 10_000);
+        budget.setCounts(2, account.getLimitBytes());
 
-        assertThat(account.getUsedBytes()).isEqualTo(account.getLimitBytes() - 10_000);
         assertThatThrownBy(() -> largeTail.readUpTo(end)).hasMessageContaining("the tail of table t1 cannot grow");
         new ShardTail(small, 0, 0, new long[1], log, memory, budget).readUpTo(appendEntry(small, new long[] {0}, 1));
-        budget.setFixedBytes(0);
+        budget.setCounts(100_000, 50);
+        assertThat(account.getUsedBytes()).as("the bytes of idle tails").isGreaterThan(account.getLimitBytes());
         largeTail.readUpTo(end);
         assertThat(largeTail.getView().getRuns(ScanBounds.ALL)).hasSize(51);
     }
