@@ -331,12 +331,17 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     private void tierUpTo(List<Long> positions) {
-        // A barrier advances no position, so the first cut with these positions may precede one that the caller has
-        // seen.
-        CutPositions fresh = readFreshTarget().cut();
-        CutPositions cut = fresh.positions().equals(positions)
-                ? fresh
-                : Futures.getResult(context.log().findCut(positions));
+        CutPositions cut;
+        if (runOnHead(head -> loadSnapshot(head).mayBeAheadOfLog())) {
+            // A barrier advances no position, so the first cut with the caller's positions may precede that of the
+            // content.
+            Futures.getResult(context.log()
+                    .writeBarrier(
+                            context.metadata().getCatalogStore().readLatest().getContentVersion()));
+            cut = readFreshTarget().cut();
+        } else {
+            cut = Futures.getResult(context.log().findCut(positions));
+        }
         if (runRounds(new RoundTarget(cut, null)) == RoundResult.PAUSED) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
@@ -377,12 +382,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                     context.metadata().getCatalogStore().readLatest().getContentVersion();
             truncateVersion = head.definition().truncateVersion();
         }
-        ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
-        if (snapshot.getContentVersion().id() != contentId) {
-            contentCommitVersion =
-                    context.metadata().getCatalogStore().readLatest().getContentVersion();
-            contentId = snapshot.getContentVersion().id();
-        }
+        ArchiveSnapshot snapshot = loadSnapshot(head);
         LogCoverage coverage = context.archive().loadCoverage(head);
         long minBarrierVersion = coverage.hasRows() ? 0 : truncateCommitVersion;
         if (target.cut().barrierVersion() < minBarrierVersion) {
@@ -422,6 +422,17 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
+    }
+
+    /** Returns the snapshot of {@code head}, and makes {@link #contentId} its content. The caller holds {@link #writeLock}. */
+    private ArchiveSnapshot loadSnapshot(TableEntry head) {
+        ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
+        if (snapshot.getContentVersion().id() != contentId) {
+            contentCommitVersion =
+                    context.metadata().getCatalogStore().readLatest().getContentVersion();
+            contentId = snapshot.getContentVersion().id();
+        }
+        return snapshot;
     }
 
     /** A round at full speed slows the queries of its time, so a periodic one may take until the lag is an interval and a half. */

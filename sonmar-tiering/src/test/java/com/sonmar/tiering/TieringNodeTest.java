@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -337,6 +339,29 @@ class TieringNodeTest {
                         .distinct())
                 .hasSizeGreaterThan(1)
                 .isSorted();
+    }
+
+    @Test
+    void requestedRoundFollowsAnImportBesideOtherWritesAndDdl() {
+        fixture = new TieringFixture(directory, Map.of());
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        try (TaskLease lease =
+                fixture.metadata.getTaskLeases().tryAcquire("import").orElseThrow()) {
+            new ArchiveCommitter(
+                            fixture.archive,
+                            fixture.metadata.getCatalogStore(),
+                            lease,
+                            new ObjectLocations(fixture.getTableLocation(table), lease.getId()))
+                    .commitChange(fixture.readHead(table), new SnapshotChange.Import(List.of(), List.of()));
+        }
+        List<Long> positions = fixture.getEndPositions();
+        appendEvents(fixture.createTable(COLUMNS, List.of(), 1), 0, 10);
+        fixture.metadata.getCatalogStore().addContentVersion();
+
+        fixture.maintenance.tier(table.id(), positions);
+
+        assertThat(fixture.archive.loadSnapshot(fixture.readHead(table)).mayBeAheadOfLog())
+                .isFalse();
     }
 
     @Test
