@@ -22,6 +22,7 @@ Each file here records one design decision: the problem, the options with their 
 - [transaction-retries](transaction-retries.md): Retries of transactions in which only some writes had a key.
 - [one-commit-write-path](one-commit-write-path.md): How conflicts, idempotency keys and small writes use one commit request.
 - [transaction-semantics](transaction-semantics.md): What commits together, what a retry does, and how a reload treats concurrent writes.
+- [write-semantics-review](write-semantics-review.md): Which disputed outcomes of writes equal PostgreSQL's, and which stay open.
 - [erasure](erasure.md): How rows leave a table without a key, and why panels do not start again.
 - [returning-and-merge](returning-and-merge.md): How returned rows follow a replay, and when a `MERGE` can be replayed.
 - [version-column](version-column.md): Where late and partial changes are resolved, and where a deleted key keeps its version.
@@ -108,6 +109,7 @@ Each file here records one design decision: the problem, the options with their 
 
 ## Overload and isolation
 
+- [spill-files](spill-files.md): Why spill files are not mapped, what stays in memory, and what a full disk does.
 - [overload](overload.md): The admission queue, and what overloaded a cluster after restarts.
 - [load-shedding](load-shedding.md): Which queries a gateway refuses under overload.
 - [backlog](backlog.md): Why saturated workers failed cheap panels too, and which panels give way.
@@ -122,6 +124,7 @@ Each file here records one design decision: the problem, the options with their 
 - [processes-and-transport](processes-and-transport.md): The RPC transport, and one process for each node.
 - [jvm-warm-up](jvm-warm-up.md): The cost of starting JVMs, and the class archive.
 - [security](security.md): Loopback without passwords, or TLS and SCRAM throughout.
+- [security-barriers](security-barriers.md): How a policy runs before the reader's expressions in every cache.
 - [row-policies](row-policies.md): Where privileges and row policies apply, and why caches and old cuts respect them.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside the hardware's limits.
 - [replica-choice](replica-choice.md): How a refresh avoids the slowest worker of its group.
