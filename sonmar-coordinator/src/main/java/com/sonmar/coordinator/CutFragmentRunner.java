@@ -42,6 +42,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ record CutFragmentRunner(
         CacheResult cached = runOnCache(table, fragment);
         TracedOutput output = cached.hasOutput()
                 ? toOutput(cached)
-                : RefreshStage.SCAN_CALL.recordCall(() -> scanTable(table, fragment));
+                : RefreshStage.SCAN_CALL.recordCall(() -> scanTable(table, fragment, cached.getOutcome()));
         if (!output.cacheUse().isUsed()) {
             output = output.withCacheUse(cached.getOutcome().toCacheUse());
         }
@@ -115,7 +116,10 @@ record CutFragmentRunner(
                 yield cached.hasOutput()
                         ? new ShuffleResult.Inline(toOutput(cached))
                         : shuffleCells(table, fragment, partitioning)
-                                .orElseGet(() -> shuffleScan(table, fragment, partitioning)
+                                .orElseGet(() -> runFallback(
+                                                table,
+                                                cached.getOutcome(),
+                                                () -> shuffleScan(table, fragment, partitioning))
                                         .withCacheUse(cached.getOutcome().toCacheUse()));
             }
         };
@@ -211,7 +215,7 @@ record CutFragmentRunner(
         return archivedRowCount + (archivedRowCount > LARGE_TABLE_ROW_COUNT ? 0 : estimateTailRowCount(table));
     }
 
-    private TracedOutput scanTable(TableEntry table, Fragment fragment) {
+    private TracedOutput scanTable(TableEntry table, Fragment fragment, CacheOutcome miss) {
         if (options.cacheEnabled()
                 && fragment.output() instanceof FragmentOutput.TopN topN
                 && topN.orderedByTime()
@@ -219,8 +223,19 @@ record CutFragmentRunner(
             return views.getLatestRows().findRows(fragment, topN, createLatestRowSource(table, topN));
         }
         return (mayUseSummary(fragment) ? summaries.runFragment(table, fragment) : Optional.<TracedOutput>empty())
-                .orElseGet(() -> workers.scan(
-                        table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget));
+                .orElseGet(() -> runFallback(
+                        table,
+                        miss,
+                        () -> workers.scan(
+                                table,
+                                fragment,
+                                admitScan(table, fragment),
+                                WorkerProtocol.ScanPurpose.QUERY,
+                                budget)));
+    }
+
+    private <T> T runFallback(TableEntry table, CacheOutcome miss, Supplier<T> scan) {
+        return views.getFallbackScans().runScan(table.definition().id(), miss, scan);
     }
 
     private Optional<ShuffleResult> shuffleCells(TableEntry table, Fragment fragment, Partitioning partitioning) {
@@ -326,7 +341,10 @@ record CutFragmentRunner(
                     budget,
                     recordQuery,
                     (scanned, partitioning) -> shuffleCells(table, scanned, partitioning)
-                            .orElseGet(() -> shuffleScan(table, scanned, partitioning)));
+                            .orElseGet(() -> runFallback(
+                                    table,
+                                    CacheOutcome.TOO_MANY_ROWS,
+                                    () -> shuffleScan(table, scanned, partitioning))));
             call.recordViewOutput(result.batches().stream()
                     .skip(cursors == null ? 0 : 1)
                     .mapToLong(Batch::rowCount)

@@ -42,6 +42,7 @@ final class ViewRouter {
     private final ViewMirrors mirrors = new ViewMirrors(MemoryTree.PROCESS.getShareBytes(MIRROR_HEAP_FRACTION));
     private final PanelIds panelIds = new PanelIds();
     private final LatestRows latestRows = new LatestRows();
+    private final FallbackScans fallbackScans = new FallbackScans();
     private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofMinutes(10))
@@ -61,6 +62,10 @@ final class ViewRouter {
 
     LatestRows getLatestRows() {
         return latestRows;
+    }
+
+    FallbackScans getFallbackScans() {
+        return fallbackScans;
     }
 
     ViewMirrors getMirrors() {

@@ -107,6 +107,11 @@ public final class ServingGroup {
         return isWarm;
     }
 
+    /** Returns whether each shard is held by an owner that satisfies {@code isRunning}, as during a drain. */
+    public boolean isHeldBy(Predicate<Member> isRunning) {
+        return isWarm && shardOwners.stream().allMatch(isRunning);
+    }
+
     /** Returns whether the {@link #RAMP_PERIOD} since the group last loaded a shard has reached a view. */
     boolean hasRampedUp(int placementKey, long nowNanos) {
         long delayNanos = Math.floorMod(VectorHashes.hashLong(placementKey), RAMP_PERIOD.toNanos());

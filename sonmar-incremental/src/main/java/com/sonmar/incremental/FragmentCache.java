@@ -159,8 +159,8 @@ public final class FragmentCache implements AutoCloseable {
     }
 
     /** See {@link SegmentStores#loadRows}. */
-    public void loadRows(ResidentRows rows, Set<Integer> shards) {
-        stores.loadRows(rows, shards);
+    public boolean loadRows(ResidentRows rows, Set<Integer> shards, boolean overflowsToDisk) {
+        return stores.loadRows(rows, shards, overflowsToDisk);
     }
 
     /**

@@ -20,7 +20,7 @@ public final class IncrementalSettings {
     public static final Setting<Long> DISK_SIZE = Setting.ofByteSize(
             "cache.disk-size",
             "64GiB",
-            "Space in a worker's data directory for the history that many different panels read; at most a third of the space that is free when the worker starts.");
+            "Space in a worker's data directory for the history that many different panels read, and for recent rows that exceed its memory; at most a third of the space that is free when the worker starts.");
     public static final List<Setting<?>> ALL = List.of(HEAP_FRACTION, MAX_KEYED_ROWS, DISK_SIZE);
 
     private IncrementalSettings() {}

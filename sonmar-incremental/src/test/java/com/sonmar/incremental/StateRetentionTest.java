@@ -136,7 +136,7 @@ class StateRetentionTest {
             warmWorker
                     .getCache()
                     .describeRows()
-                    .forEach(rows -> worker.getCache().loadRows(rows, Set.of(0, 1, 2)));
+                    .forEach(rows -> worker.getCache().loadRows(rows, Set.of(0, 1, 2), true));
             assertThat(checkQuery(PANEL.formatted("orders"), NOW, Effort.RESIDENT_ROWS))
                     .isEqualTo(CacheOutcome.FROM_SEGMENTS);
         }

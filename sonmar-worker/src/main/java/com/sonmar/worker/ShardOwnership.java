@@ -21,6 +21,9 @@ final class ShardOwnership {
     /** Every node learns of a new owner within this time. */
     static final Duration RELEASE_DELAY = Duration.ofSeconds(3);
 
+    /** Slots whose rows do not fit are tried again after this time. */
+    static final Duration REFUSAL_PERIOD = Duration.ofSeconds(30);
+
     private final Member self;
     private final Consumer<Set<Integer>> slotListener;
     private final Loader loader;
@@ -29,11 +32,12 @@ final class ShardOwnership {
     private @Nullable Load load;
     private volatile WorkerStatus status;
     private volatile boolean hasBeenWarm;
+    private volatile boolean hasRefusedLoad;
 
     @FunctionalInterface
     interface Loader {
-        /** Starts to load the rows of {@code slots}, and the views that this worker owns among {@code plannedMembers}. */
-        Future<?> startLoad(Set<Integer> slots, List<Member> plannedMembers);
+        /** Starts to load the rows of {@code slots}, and the views that this worker owns among {@code plannedMembers}. Yields false if they do not fit. */
+        Future<Boolean> startLoad(Set<Integer> slots, List<Member> plannedMembers);
     }
 
     /**
@@ -44,7 +48,7 @@ final class ShardOwnership {
      */
     record Plan(boolean isRegistered, List<Member> members, Set<Integer> slots, IntPredicate isAtPlannedOwner) {}
 
-    private record Load(Set<Integer> slots, List<Member> members, Future<?> completion) {}
+    private record Load(Set<Integer> slots, List<Member> members, Future<Boolean> completion, long startNanos) {}
 
     /** {@code slotListener} receives the slots that this worker holds or loads, before their load starts. */
     ShardOwnership(Member self, Consumer<Set<Integer>> slotListener, Loader loader) {
@@ -63,15 +67,26 @@ final class ShardOwnership {
         return hasBeenWarm;
     }
 
+    /** Returns whether this process has been warm, or has found that its share does not fit. A restart would not change that. */
+    boolean hasEndedWarmUp() {
+        return hasBeenWarm || hasRefusedLoad;
+    }
+
     synchronized void applyPlan(Plan plan, long nowNanos) {
         boolean hasViews = status.hasViews();
         if (load instanceof Load running) {
             boolean isCurrent = running.slots.equals(plan.slots) && running.members.equals(plan.members);
-            if (isCurrent && running.completion.state() == Future.State.SUCCESS) {
+            Future.State state = running.completion.state();
+            boolean isRefused = state == Future.State.SUCCESS && !running.completion.resultNow();
+            hasRefusedLoad |= isRefused;
+            if (isCurrent && state == Future.State.SUCCESS && !isRefused) {
                 heldSlots = Set.copyOf(Sets.union(heldSlots, running.slots));
                 hasViews = true;
             }
-            if (!isCurrent || running.completion.isDone()) {
+            boolean hasEnded = isRefused
+                    ? nowNanos - running.startNanos >= REFUSAL_PERIOD.toNanos()
+                    : state != Future.State.RUNNING;
+            if (!isCurrent || hasEnded) {
                 running.completion.cancel(true);
                 load = null;
             }
@@ -81,7 +96,7 @@ final class ShardOwnership {
         boolean isMember = plan.members.contains(self);
         boolean isComplete = !isMember || (hasViews && heldSlots.containsAll(plan.slots));
         if (!isComplete && load == null) {
-            load = new Load(plan.slots, plan.members, loader.startLoad(plan.slots, plan.members));
+            load = new Load(plan.slots, plan.members, loader.startLoad(plan.slots, plan.members), nowNanos);
         }
         status = new WorkerStatus(
                 self.incarnation(),

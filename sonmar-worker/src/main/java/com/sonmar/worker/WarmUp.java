@@ -29,7 +29,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,8 +78,15 @@ record WarmUp(
                         .equals(transfer.recipient()));
     }
 
-    /** Waits through outages. It omits the workers that do not reply, and the tables that cannot be read for another reason. */
-    void loadShards(Set<Integer> shards, List<Member> plannedMembers, List<Member> peers) {
+    /**
+     * Returns false if the rows do not fit. Waits through outages. It omits the workers that do not reply, and the tables that cannot be
+     * read for another reason.
+     *
+     * @param isTakeover given the peers that reply, whether this worker would replace a lost one. The rows must then fit in its memory,
+     *     or another group serves them faster.
+     */
+    boolean loadShards(
+            Set<Integer> shards, List<Member> plannedMembers, List<Member> peers, Predicate<Set<Member>> isTakeover) {
         long startNanos = System.nanoTime();
 
         Map<Member, WorkingSet> workingSets =
@@ -92,6 +101,8 @@ record WarmUp(
                             .equals(context.self()));
         }
         cache.skipRestore();
+        boolean overflowsToDisk = !isTakeover.test(workingSets.keySet());
+        Set<String> refusedTables = new ConcurrentSkipListSet<>();
         List<Runnable> loads = new ArrayList<>();
         workingSets.values().stream()
                 .flatMap(workingSet -> workingSet.tailTableIds().stream())
@@ -99,11 +110,23 @@ record WarmUp(
                 .forEach(tableId -> loads.add(() -> loadTails(tableId, shards)));
         workingSets
                 .values()
-                .forEach(workingSet ->
-                        workingSet.rows().forEach(rows -> loads.add(() -> cache.loadRows(rows, shards))));
+                .forEach(workingSet -> workingSet
+                        .rows()
+                        .forEach(rows -> loads.add(() -> {
+                            if (!cache.loadRows(rows, shards, overflowsToDisk)) {
+                                refusedTables.add(rows.cut().getDefinition().name());
+                            }
+                        })));
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_LOAD_COUNT)) {
             loads.forEach(load -> tasks.submit(() -> runLoad(load)));
             tasks.awaitCompletion();
+        }
+        if (!refusedTables.isEmpty()) {
+            LOGGER.warn(
+                    "This worker is not warm for shards {}: the rows of tables {} do not fit",
+                    new TreeSet<>(shards),
+                    refusedTables);
+            return false;
         }
         // The views come last, so that their first steps are short.
         int viewCount = callPeers(
@@ -125,6 +148,7 @@ record WarmUp(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 viewCount,
                 workingSets.size());
+        return true;
     }
 
     /** Returns once the JIT compiler has been busy for less than half of an interval, or at the timeout. */

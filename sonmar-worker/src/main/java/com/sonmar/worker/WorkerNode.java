@@ -72,6 +72,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -253,7 +254,7 @@ public final class WorkerNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return (context.self().role() != Role.WORKER || ownership.hasBeenWarm()) && !isolation.isIsolated();
+        return (context.self().role() != Role.WORKER || ownership.hasEndedWarmUp()) && !isolation.isIsolated();
     }
 
     /** The worker serves its shards and views until their new owners are warm. */
@@ -410,11 +411,14 @@ public final class WorkerNode implements RoleService {
         cache.setOwnedShards(ownedShards);
     }
 
-    private Future<?> startWarmUp(Set<Integer> slots, List<Member> plannedMembers) {
+    private Future<Boolean> startWarmUp(Set<Integer> slots, List<Member> plannedMembers) {
         List<Member> peers = workers.getAssignment().listCacheWorkers().stream()
                 .filter(peer -> !peer.equals(context.self()))
                 .toList();
-        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers));
+        ServingGroup group = workers.getAssignment().findGroup(context.self());
+        Predicate<Set<Member>> isTakeover = running -> ownership.hasBeenWarm()
+                && !group.isHeldBy(owner -> owner.equals(context.self()) || running.contains(owner));
+        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers, isTakeover));
     }
 
     private Set<Integer> listShards(Set<Integer> slots) {

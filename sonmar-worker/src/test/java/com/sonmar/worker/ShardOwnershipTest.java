@@ -61,6 +61,22 @@ class ShardOwnershipTest {
     }
 
     @Test
+    void reportsNoSlotWhoseRowsDoNotFit() {
+        long periodNanos = ShardOwnership.REFUSAL_PERIOD.toNanos();
+        ownership.applyPlan(createPlan(Set.of(0), false), 0);
+        loads.getLast().complete(false);
+        ownership.applyPlan(createPlan(Set.of(0), false), periodNanos - 1);
+        assertThat(ownership.getStatus().shardSlots()).isEmpty();
+        assertThat(ownership.hasEndedWarmUp()).isTrue();
+        assertThat(loads).hasSize(1);
+
+        ownership.applyPlan(createPlan(Set.of(0), false), periodNanos);
+        loads.getLast().complete(true);
+        ownership.applyPlan(createPlan(Set.of(0), false), periodNanos);
+        assertThat(ownership.getStatus().shardSlots()).containsOnly(0);
+    }
+
+    @Test
     void repeatsALoadThatHasFailed() {
         ownership.applyPlan(createPlan(Set.of(0), false), 0);
         loads.getLast().completeExceptionally(new IllegalStateException());

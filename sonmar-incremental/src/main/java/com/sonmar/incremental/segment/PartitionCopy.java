@@ -48,8 +48,6 @@ public record PartitionCopy(
             List<ColumnCopy> columns,
             List<DirectoryCopy> directories) {
         static SegmentCopy of(Segment segment) {
-            byte[] data = new byte[segment.data().getSize()];
-            segment.data().readRange(0, data.length).get(data);
             return new SegmentCopy(
                     segment.layout(),
                     segment.isRemoval(),
@@ -58,7 +56,7 @@ public record PartitionCopy(
                     segment.minTime(),
                     segment.maxTime(),
                     segment.shards().toLongArray(),
-                    data,
+                    segment.readData(),
                     Transforms.mapList(segment.columns(), ColumnCopy::of),
                     Transforms.mapList(segment.directories(), DirectoryCopy::of));
         }

@@ -1,5 +1,7 @@
 package com.sonmar.incremental.segment;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.concurrent.Futures;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -29,7 +32,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +56,8 @@ final class PartitionLoader implements AutoCloseable {
     /** How long a load waits for a peer's read of the same times. */
     private static final Duration PEER_READ_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final Duration DROPPED_SIZE_RETENTION = Duration.ofMinutes(2);
+
     private final StoreSource source;
     private final PartitionMap partitions;
     private final ChangeLog changes;
@@ -65,12 +72,22 @@ final class PartitionLoader implements AutoCloseable {
     /** The times that the running loads read from the archive. */
     private final List<TimeRanges> readTimes = new CopyOnWriteArrayList<>();
 
-    /** @param rank the least number of bytes that a request for this load waits for */
+    /** The sizes of partitions that the budget has displaced. A lower estimate would admit them again and again. */
+    private final Cache<TimeRanges, Long> droppedBytesByTimes = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(DROPPED_SIZE_RETENTION)
+            .build();
+
+    /**
+     * @param addedBytes {@code estimatedBytes}, less those of the active partitions that it replaces
+     * @param rank the least number of bytes that a request for this load waits for
+     */
     private record Load(
             TimeRanges times,
             List<Integer> requiredColumns,
             Medium medium,
             long estimatedBytes,
+            long addedBytes,
             AtomicLong rank,
             CompletableFuture<Boolean> completion) {}
 
@@ -84,7 +101,7 @@ final class PartitionLoader implements AutoCloseable {
     long getPendingBytes(Medium medium) {
         return loads.stream()
                 .filter(load -> load.medium == medium)
-                .mapToLong(Load::estimatedBytes)
+                .mapToLong(Load::addedBytes)
                 .sum();
     }
 
@@ -104,18 +121,31 @@ final class PartitionLoader implements AutoCloseable {
         return threads.isShutdown();
     }
 
-    /** Starts to load {@code rows} without waiting, unless they are resident or do not fit. */
-    void prefetchTimes(RequiredRows rows) {
-        if (!findUnrequestedTimes(rows.times(), rows.columns()).isEmpty()) {
-            tryExecute(new FutureTask<>(() -> startLoads(rows)));
-        }
+    void recordDrop(Partition partition) {
+        droppedBytesByTimes.put(partition.getTimes(), partition.getSizeInBytes());
     }
 
-    /** Starts to load those of {@code rows} that are missing or lack a column. Returns false if they do not fit the budget. */
-    boolean startLoads(RequiredRows rows) {
+    /** Starts to load {@code rows} without waiting, unless they are resident or do not fit. */
+    void prefetchTimes(RequiredRows rows) {
+        if (findUnrequestedTimes(rows.times(), rows.columns(), PartitionMap::recordUse)
+                .isEmpty()) {
+            return;
+        }
+        tryExecute(new FutureTask<>(() -> startLoads(rows, List.of(), true)));
+    }
+
+    /**
+     * Starts to load those of {@code rows} that are missing or lack a column. Returns false if the budget refuses them. The request's
+     * {@code resident} partitions then do not count as used, since a part of a window serves no request.
+     */
+    boolean startLoads(RequiredRows rows, List<Partition> resident, boolean overflowsToDisk) {
         AtomicBoolean fits = new AtomicBoolean(true);
-        while (fits.get() && !findUnrequestedTimes(rows.times(), rows.columns()).isEmpty()) {
-            planning.runOrAwait(() -> fits.set(planLoads(rows)));
+        while (fits.get()
+                && !findUnrequestedTimes(rows.times(), rows.columns(), _ -> {}).isEmpty()) {
+            planning.runOrAwait(() -> fits.set(planLoads(rows, resident, overflowsToDisk)));
+        }
+        if (fits.get()) {
+            PartitionMap.recordUse(resident);
         }
         return fits.get();
     }
@@ -143,33 +173,45 @@ final class PartitionLoader implements AutoCloseable {
     }
 
     /** A load leaves the list after it has added its partitions, so the list is read first. */
-    private TimeRanges findUnrequestedTimes(TimeRanges times, List<Integer> columns) {
+    private TimeRanges findUnrequestedTimes(
+            TimeRanges times, List<Integer> columns, Consumer<List<Partition>> residentListener) {
         Iterator<Load> running = loads.iterator();
-        TimeRanges missing = times.subtract(Partition.uniteTimes(partitions.usePartitions(times, columns)));
+        List<Partition> resident = partitions.findPartitions(times, columns);
+        residentListener.accept(resident);
+        TimeRanges missing = times.subtract(Partition.uniteTimes(resident));
         while (!missing.isEmpty() && running.hasNext()) {
             missing = missing.subtract(running.next().times);
         }
         return missing;
     }
 
-    private boolean planLoads(RequiredRows rows) {
+    private boolean planLoads(RequiredRows rows, List<Partition> resident, boolean overflowsToDisk) {
         TableCut cut = source.getCut();
         TableDefinition table = cut.getDefinition();
         ArchiveSnapshot snapshot = source.getContext().snapshots().archive().loadSnapshot(cut.entry());
         TimeRanges aligned = alignTimes(snapshot, rows);
         // A partition that lacks a column is replaced whole.
         TimeRanges missing = findUnrequestedTimes(
-                aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), rows.columns());
+                aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), rows.columns(), _ -> {});
         ArchivedTimes archived = ArchivedTimes.planFiles(snapshot, missing);
         List<Integer> columns = source.listColumns(rows.columns(), missing);
         double excessRowBytes = source.estimateExcessRowBytes(cut, columns, archived.files());
         double rowBytes = (ESTIMATED_VALUE_BYTES * columns.size() + excessRowBytes + (table.isKeyed() ? Long.BYTES : 0))
                 * source.getShards().size()
                 / cut.listShards().size();
-        long totalBytes = (long) (rowBytes * archived.estimateRowCount());
-        if ((!rows.isRepeated() && !budget.hasFreeSpace(rows.medium(), totalBytes))
-                || !budget.admitsLoad(rows.medium(), totalBytes, (long)
-                        (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, rows.nowMicros()))))) {
+        ToLongFunction<TimeRanges> estimator =
+                times -> Math.max((long) (rowBytes * archived.estimateRowCount(times)), countDroppedBytes(times));
+        long nowNanos = System.nanoTime();
+        SegmentBudget.LoadSize size = new SegmentBudget.LoadSize(
+                estimator.applyAsLong(missing),
+                estimator.applyAsLong(missing.intersect(TimeColumn.getHistory(table, rows.nowMicros()))),
+                partitions.getPartitions().stream()
+                                .mapToLong(Partition::getSizeInBytes)
+                                .sum()
+                        + loads.stream().mapToLong(Load::addedBytes).sum(),
+                medium -> countBytes(resident, medium, false, nowNanos)
+                        - countBytes(partitions.findPartitions(missing), medium, true, nowNanos));
+        if (!(budget.admitLoad(rows, size, overflowsToDisk).orElse(null) instanceof Medium medium)) {
             return false;
         }
         long rowWeight = SegmentWriter.computeWeight(1, columns.size(), (long) excessRowBytes);
@@ -186,11 +228,16 @@ final class PartitionLoader implements AutoCloseable {
         for (TimeRanges part : parts) {
             for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
                 if (!unit.isEmpty()) {
+                    long estimatedBytes = estimator.applyAsLong(unit);
                     Load load = new Load(
                             unit,
                             rows.columns(),
-                            rows.medium(),
-                            (long) (rowBytes * archived.estimateRowCount(unit)),
+                            medium,
+                            estimatedBytes,
+                            Math.max(
+                                    0,
+                                    estimatedBytes
+                                            - countBytes(partitions.findPartitions(unit), medium, true, nowNanos)),
                             new AtomicLong(Long.MAX_VALUE),
                             new CompletableFuture<>());
                     loads.add(load);
@@ -202,6 +249,21 @@ final class PartitionLoader implements AutoCloseable {
             }
         }
         return true;
+    }
+
+    private long countDroppedBytes(TimeRanges times) {
+        return droppedBytesByTimes.asMap().entrySet().stream()
+                .filter(entry -> !entry.getKey().intersect(times).isEmpty())
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
+    private static long countBytes(List<Partition> counted, Medium medium, boolean isActive, long nowNanos) {
+        return counted.stream()
+                .filter(partition -> partition.medium() == medium
+                        && partition.isUsedWithin(Partition.ACTIVE_PERIOD, nowNanos) == isActive)
+                .mapToLong(Partition::getSizeInBytes)
+                .sum();
     }
 
     /** The archive does not show how many recent rows there are, so only history gets a longer alignment. */
@@ -280,7 +342,13 @@ final class PartitionLoader implements AutoCloseable {
                 loaded.addAll(new RangeReader(source, cut, missing, columns, load.medium).readPartitions());
                 loaded.sort(Comparator.comparingLong(Partition::start));
             }
+            // The first partitions of a long load would be idle on arrival.
+            PartitionMap.recordUse(loaded);
             partitions.putPartitions(loaded);
+            droppedBytesByTimes
+                    .asMap()
+                    .keySet()
+                    .removeIf(times -> !times.intersect(load.times).isEmpty());
             return true;
         } finally {
             readTimes.remove(missing);

@@ -36,20 +36,25 @@ final class PartitionMap {
         return found;
     }
 
-    /** Like {@link #findPartitions(TimeRanges)}, for those that have {@code columns}, which count as used. */
-    List<Partition> usePartitions(TimeRanges times, List<Integer> columns) {
+    /** Like {@link #findPartitions(TimeRanges)}, for those that have {@code columns}. */
+    List<Partition> findPartitions(TimeRanges times, List<Integer> columns) {
         List<Partition> found = findPartitions(times);
-        long nowNanos = System.nanoTime();
         List<Integer> sufficientColumns = columns;
         List<Partition> usable = new ArrayList<>(found.size());
         for (Partition partition : found) {
             if (partition.columns() == sufficientColumns || partition.columns().containsAll(columns)) {
                 sufficientColumns = partition.columns();
-                partition.lastUseNanos().setOpaque(nowNanos);
                 usable.add(partition);
             }
         }
         return usable;
+    }
+
+    static void recordUse(List<Partition> used) {
+        long nowNanos = System.nanoTime();
+        for (Partition partition : used) {
+            partition.lastUseNanos().setOpaque(nowNanos);
+        }
     }
 
     /** Adds the sorted {@code loaded} partitions in place of any that overlap them. */

@@ -11,7 +11,9 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.PackedLongs;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.memory.SpillableBytes;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
 import java.nio.ByteBuffer;
@@ -77,6 +79,17 @@ public record Segment(
             new SegmentRead(segment, false, TimeRanges.ALL, null)
                     .scanRows(columns, lookup.findRowRanges(segment), ArrayPool.createAllocating(), consumer);
         }
+    }
+
+    byte[] readData() {
+        byte[] bytes = new byte[data.getSize()];
+        data.readRange(0, bytes.length).get(bytes);
+        return bytes;
+    }
+
+    Segment copyTo(Medium medium, SpillableMemory memory) {
+        SpillableBytes copy = new SegmentWriter(layout, memory, medium).storeBytes(readData(), data.getSize());
+        return new Segment(layout, isRemoval, rowCount, weight, minTime, maxTime, shards, copy, columns, directories);
     }
 
     int getBlockRowCount(int block) {

@@ -3,12 +3,16 @@ package com.sonmar.incremental.segment;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.incremental.request.Medium;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** The memory and the disk space of all segment stores of a worker, and the loads that may run at once. Thread-safe. */
 final class SegmentBudget {
     /** A load of history must leave this part of the budget to other requests. */
     private static final double MAX_HISTORY_FRACTION = 0.3;
+
+    /** A table up to this part of the budget always has room, and so much history is loaded like recent rows. */
+    private static final double SMALL_FRACTION = 1.0 / 16;
 
     private static final double MAX_TABLE_CHANGES_FRACTION = 0.12;
     private static final double MAX_TOTAL_CHANGES_FRACTION = 0.4;
@@ -21,6 +25,15 @@ final class SegmentBudget {
     private final ToLongFunction<Medium> residentBytes;
     private final LoadQueue largeLoads = new LoadQueue(MAX_LOAD_COUNT);
     private final LoadQueue smallLoads = new LoadQueue(MAX_LOAD_COUNT);
+
+    /**
+     * What a load is estimated to need.
+     *
+     * @param historyBytes the part of {@code totalBytes} that is not recent
+     * @param storeBytes the size of the store's partitions and running loads
+     * @param activatedBytes the idle partitions that the request also reads, less the active ones that the load replaces
+     */
+    record LoadSize(long totalBytes, long historyBytes, long storeBytes, ToLongFunction<Medium> activatedBytes) {}
 
     /** {@code activeBytes} are those that are loading or were used recently, and {@code residentBytes} include all others. */
     SegmentBudget(
@@ -54,20 +67,34 @@ final class SegmentBudget {
         return Math.min(remainingBytes, (long) (MAX_TABLE_CHANGES_FRACTION * limitBytes));
     }
 
-    /** Returns whether {@code totalBytes} fit without displacing any rows. */
-    boolean hasFreeSpace(Medium medium, long totalBytes) {
-        return totalBytes + residentBytes.applyAsLong(medium) <= getLimitBytes(medium);
+    /** Returns how many bytes fit if all idle rows are displaced. It is negative if the active rows exceed the limit. */
+    long computeAvailableBytes(Medium medium) {
+        return getLimitBytes(medium) - activeBytes.applyAsLong(medium);
     }
 
-    /** Recent rows may displace any others, and history only those that are idle. */
-    boolean admitsLoad(Medium medium, long totalBytes, long historyBytes) {
-        if (medium == Medium.DISK) {
-            return totalBytes + activeBytes.applyAsLong(medium) <= diskLimitBytes;
+    /**
+     * Returns the medium of a load, or nothing if it is refused. A load displaces only idle rows, and none unless its query is repeated.
+     *
+     * @param overflowsToDisk whether recent rows for which the memory has no room may go to the disk
+     */
+    Optional<Medium> admitLoad(RequiredRows rows, LoadSize size, boolean overflowsToDisk) {
+        Medium medium = rows.medium();
+        if ((!rows.isRepeated() && size.totalBytes + residentBytes.applyAsLong(medium) > getLimitBytes(medium))
+                || (medium == Medium.MEMORY && size.historyBytes > MAX_HISTORY_FRACTION * limitBytes)) {
+            return Optional.empty();
         }
-        return totalBytes <= limitBytes
-                && (historyBytes <= limitBytes / 16
-                        || (historyBytes <= MAX_HISTORY_FRACTION * limitBytes
-                                && totalBytes + activeBytes.applyAsLong(medium) <= limitBytes));
+        if (hasRoom(medium, size) || size.storeBytes + size.totalBytes <= SMALL_FRACTION * getLimitBytes(medium)) {
+            return Optional.of(medium);
+        }
+        return overflowsToDisk && size.historyBytes <= SMALL_FRACTION * limitBytes && hasRoom(Medium.DISK, size)
+                ? Optional.of(Medium.DISK)
+                : Optional.empty();
+    }
+
+    /** The times that a window is about to reach have no rows yet, and need no room. */
+    private boolean hasRoom(Medium medium, LoadSize size) {
+        long addedBytes = size.totalBytes + size.activatedBytes.applyAsLong(medium);
+        return addedBytes <= Math.max(0, computeAvailableBytes(medium));
     }
 
     /** Small loads have their own queue, so that the edge of a window does not wait for a whole table. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -124,8 +125,7 @@ final class SegmentStore implements AutoCloseable {
                 .filter(partition -> partition.medium() == Medium.MEMORY)
                 .toList();
         TimeRanges activeTimes = Partition.uniteTimes(resident.stream()
-                .filter(partition ->
-                        System.nanoTime() - partition.lastUseNanos().get() < activePeriod.toNanos())
+                .filter(partition -> partition.isUsedWithin(activePeriod, System.nanoTime()))
                 .toList());
         return new ResidentRows(
                 source.getCut().withPositions(changes.getEnd()),
@@ -138,18 +138,28 @@ final class SegmentStore implements AutoCloseable {
                 source.getFilters().exportBitmaps());
     }
 
-    /** Returns once this store has those of another worker's {@code rows} that fit the budget, and the changes up to {@code committed}. */
-    void loadRows(ResidentRows rows, Supplier<Positions> committed) {
+    /**
+     * Returns once this store has another worker's {@code rows}, without any history that does not fit, and the changes up to
+     * {@code committed}. Returns false instead if the recent rows do not fit.
+     */
+    boolean loadRows(ResidentRows rows, boolean overflowsToDisk, Supplier<Positions> committed) {
         lastUseNanos = System.nanoTime();
         source.recordResidentRows(rows);
         long nowMicros = TimeColumn.toMicros(source.getTable(), rows.now());
         TimeRanges history = TimeColumn.getHistory(source.getTable(), nowMicros);
-        for (TimeRanges times :
-                List.of(rows.times().subtract(history), rows.times().intersect(history))) {
-            loader.startLoads(new RequiredRows(times, List.of(), nowMicros, Medium.MEMORY, true));
+        Predicate<TimeRanges> starter = times -> loader.startLoads(
+                new RequiredRows(times, List.of(), nowMicros, Medium.MEMORY, true),
+                partitions.findPartitions(times),
+                overflowsToDisk);
+        if (!starter.test(rows.times().subtract(history))) {
+            return false;
         }
-        loader.awaitLoads(rows.times());
+        loader.awaitLoads(
+                starter.test(rows.times().intersect(history))
+                        ? rows.times()
+                        : rows.times().subtract(history));
         changes.readUpTo(committed.get());
+        return true;
     }
 
     /** Adds the reads of {@code required} at {@code positions}. Returns why it cannot, or nothing. */
@@ -157,9 +167,10 @@ final class SegmentStore implements AutoCloseable {
             RequiredRows required, Positions positions, boolean waitsForRows, List<SegmentRead> reads) {
         TimeRanges times = required.times();
         for (int attempt = 0; attempt <= MAX_LOAD_ATTEMPTS; attempt++) {
-            List<Partition> found = partitions.usePartitions(times, required.columns());
+            List<Partition> found = partitions.findPartitions(times, required.columns());
             TimeRanges missing = times.subtract(Partition.uniteTimes(found));
             if (missing.isEmpty()) {
+                PartitionMap.recordUse(found);
                 return planPartitions(found, new ChangeWindow(times, positions), required.columns(), reads)
                         ? Optional.empty()
                         : Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
@@ -168,7 +179,7 @@ final class SegmentStore implements AutoCloseable {
             if (!changes.reaches(positions)) {
                 return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
-            if (!loader.startLoads(required.withTimes(missing))) {
+            if (!loader.startLoads(required.withTimes(missing), found, true)) {
                 break;
             }
             if (!waitsForRows) {

@@ -1,7 +1,6 @@
 package com.sonmar.incremental.segment;
 
 import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -18,7 +17,6 @@ import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +29,6 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -50,7 +47,7 @@ public final class SegmentStores implements AutoCloseable {
 
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(200);
     private static final Duration FOLD_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(30);
+    private static final Duration SYSTEM_ERROR_RETRY_PERIOD = Duration.ofSeconds(30);
     private static final Duration DESCRIBED_PERIOD = Duration.ofMinutes(1);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
 
@@ -92,7 +89,7 @@ public final class SegmentStores implements AutoCloseable {
         budget = new SegmentBudget(
                 (long) (MEMORY_FRACTION * context.memory().getBudgetBytes()),
                 context.maxDiskBytes(),
-                medium -> countBytes(medium, ACTIVE_PERIOD),
+                medium -> countBytes(medium, Partition.ACTIVE_PERIOD),
                 medium -> countBytes(medium, IDLE_TIMEOUT));
     }
 
@@ -145,17 +142,17 @@ public final class SegmentStores implements AutoCloseable {
                         cut, cut.listShards().stream().filter(shards::contains).toList()));
     }
 
-    /** Returns once this worker has {@code rows} in the owned {@code shards}, as far as they fit. Throws the failure of any load. */
-    public void loadRows(ResidentRows rows, Set<Integer> shards) {
+    /** Like {@link SegmentStore#loadRows}, in the owned {@code shards}. Throws the failure of any load. */
+    public boolean loadRows(ResidentRows rows, Set<Integer> shards, boolean overflowsToDisk) {
         List<Integer> tableShards =
                 rows.cut().listShards().stream().filter(shards::contains).toList();
-        if (!tableShards.isEmpty()
-                && context.snapshots().findNewestContent(rows.cut()).orElse(null) instanceof TableCut cut) {
-            TaskGroup.mapConcurrently(openStores(cut, Key.create(cut, tableShards)), tableShards.size(), store -> {
-                store.loadRows(rows, committedPositions);
-                return store;
-            });
-        }
+        return tableShards.isEmpty()
+                || !(context.snapshots().findNewestContent(rows.cut()).orElse(null) instanceof TableCut cut)
+                || !TaskGroup.mapConcurrently(
+                                openStores(cut, Key.create(cut, tableShards)),
+                                tableShards.size(),
+                                store -> store.loadRows(rows, overflowsToDisk, committedPositions))
+                        .contains(false);
     }
 
     /**
@@ -197,7 +194,7 @@ public final class SegmentStores implements AutoCloseable {
                 + listPartitions(medium).mapToLong(Partition::getSizeInBytes).sum();
     }
 
-    /** Frees idle partitions, and those beyond the budget that were used longest ago. Stores share segments, so all go after the loss of one. */
+    /** Runs a {@link PartitionEviction}. Stores share segments, so all go after the loss of one. */
     public void evictPartitions() {
         if (hasLostSegment.getAndSet(false)) {
             LOGGER.warn("Dropped the cached rows of all tables, because a spill file has lost some");
@@ -210,57 +207,15 @@ public final class SegmentStores implements AutoCloseable {
 
     /** If the budget displaces rows of a window, the columns that have been idle for {@code columnTimeout} go too, so that they fit again. */
     void evictPartitions(Duration columnTimeout) {
-        boolean isOverBudget = getSizeInBytes(Medium.MEMORY) > budget.getLimitBytes(Medium.MEMORY);
-        Map<SegmentStore, List<Partition>> previous =
-                Maps.toMap(stores.values(), store -> store.getPartitions().getPartitions());
-        Arrays.stream(Medium.values()).forEach(this::evictPartitions);
-        if (isOverBudget
-                && previous.entrySet().stream().anyMatch(entry -> hasLostWindow(entry.getKey(), entry.getValue()))) {
+        if (new PartitionEviction(streamCountedStores().toList(), budget, this::getSizeInBytes)
+                .evictPartitions(IDLE_TIMEOUT)) {
             stores.values().forEach(store -> store.getSource().getDemand().expireColumns(columnTimeout));
         }
-    }
-
-    private static boolean hasLostWindow(SegmentStore store, List<Partition> previous) {
-        return !Partition.uniteTimes(previous.stream().filter(store::isInWindow).toList())
-                .subtract(Partition.uniteTimes(store.getPartitions().getPartitions()))
-                .isEmpty();
-    }
-
-    private void evictPartitions(Medium medium) {
-        record Usage(long idleNanos, long sizeInBytes) {}
-        long nowNanos = System.nanoTime();
-        long byteCount = countChangeBytes(medium);
-        long maxIdleNanos = IDLE_TIMEOUT.toNanos();
-        for (Usage usage : listPartitions(medium)
-                .map(partition -> new Usage(nowNanos - partition.lastUseNanos().get(), partition.getSizeInBytes()))
-                .sorted(Comparator.comparingLong(Usage::idleNanos))
-                .toList()) {
-            byteCount += usage.sizeInBytes;
-            if (byteCount > budget.getLimitBytes(medium)) {
-                maxIdleNanos = Math.min(maxIdleNanos, usage.idleNanos);
-                break;
-            }
-        }
-        evictOldest(medium, nowNanos - maxIdleNanos);
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
-    }
-
-    /** One request uses many partitions at the same instant, so of those only as many go as the budget requires. */
-    private void evictOldest(Medium medium, long lastUseNanos) {
-        stores.values()
-                .forEach(store -> store.getPartitions()
-                        .removePartitions(partition -> partition.medium() == medium
-                                && partition.lastUseNanos().get() - lastUseNanos < 0));
-        AtomicLong excessBytes = new AtomicLong(getSizeInBytes(medium) - budget.getLimitBytes(medium));
-        stores.values()
-                .forEach(store -> store.getPartitions()
-                        .removePartitions(partition -> partition.medium() == medium
-                                && partition.lastUseNanos().get() == lastUseNanos
-                                && excessBytes.getAndAdd(-partition.getSizeInBytes()) > 0));
     }
 
     private CacheResult evaluateDelta(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
@@ -481,7 +436,7 @@ public final class SegmentStores implements AutoCloseable {
                 Duration retryPeriod = switch (e.getState()) {
                     // Dropped rows could not be loaded again during an outage of the object store or the log.
                     case IO_ERROR, CANNOT_CONNECT_NOW -> IDLE_TIMEOUT;
-                    case SYSTEM_ERROR -> ACTIVE_PERIOD;
+                    case SYSTEM_ERROR -> SYSTEM_ERROR_RETRY_PERIOD;
                     default -> Duration.ZERO;
                 };
                 if (System.nanoTime() - lastSuccessNanos > retryPeriod.toNanos()) {
@@ -499,7 +454,7 @@ public final class SegmentStores implements AutoCloseable {
                         .mapToLong(store -> store.getLoader().getPendingBytes(medium))
                         .sum()
                 + listPartitions(medium)
-                        .filter(partition -> nowNanos - partition.lastUseNanos().get() < period.toNanos())
+                        .filter(partition -> partition.isUsedWithin(period, nowNanos))
                         .mapToLong(Partition::getSizeInBytes)
                         .sum();
     }
