@@ -48,6 +48,7 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.Subscription;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.RpcMethod;
@@ -58,11 +59,13 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.tail.SharedLogReader;
+import com.sonmar.union.tail.TailCounter;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -70,6 +73,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -87,6 +91,7 @@ public final class WorkerNode implements RoleService {
     private static final int MAX_LONG_FILL_COUNT = HeapLimit.scaleCount(2L << 30, 2, 4);
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_COUNTED_TABLE_COUNT = 16;
+    private static final int MAX_COUNTED_SHARD_COUNT = 16;
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
     /** The heap for Parquet chunks, relative to the column cache. They serve the key locator and concurrent first reads. */
@@ -98,6 +103,7 @@ public final class WorkerNode implements RoleService {
     private final ObjectStore store;
     private final Archive archive;
     private final TailStore tails;
+    private final TailCounter tailCounter;
     private final FollowerScheduler followers;
     private final DependencyProbes probes;
     private final IsolationMonitor isolation;
@@ -131,6 +137,7 @@ public final class WorkerNode implements RoleService {
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         sharedLog = new SharedLogReader(log);
         tails = new TailStore(sharedLog, archive, memory);
+        tailCounter = new TailCounter(sharedLog);
         ArchiveReader archiveReader =
                 new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
@@ -362,17 +369,33 @@ public final class WorkerNode implements RoleService {
                 .filter(range -> followers.mayHaveEntries(table.id(), range))
                 .toList();
         long[] counts = new long[table.bucketCount()];
-        WorkerFailures.runMovableWork(() -> tails.getViews(request.table(), ranges))
-                .forEach(view -> view.advanceOffsets(counts));
+        for (long[] shardCounts :
+                mapTails(request.table(), ranges, (range, tail) -> tailCounter.countChanges(table, range, tail))) {
+            Arrays.setAll(counts, bucket -> counts[bucket] + shardCounts[bucket]);
+        }
         return counts;
     }
 
     private CompletableFuture<Long> estimateRowCount(CountRequest request) {
+        TableDefinition table = request.table().definition();
         return CompletableFuture.supplyAsync(
-                () -> WorkerFailures.runMovableWork(() -> tails.getViews(request.table(), request.ranges())).stream()
-                        .mapToLong(TailView::estimateRowCount)
-                        .sum(),
+                () -> mapTails(
+                                request.table(),
+                                request.ranges(),
+                                (range, tail) -> tailCounter.estimateRowCount(table, range, tail))
+                        .stream()
+                        .reduce(0L, Long::sum),
                 threads);
+    }
+
+    /** Applies {@code counter} to each of {@code ranges}, and to as much of its tail as this worker has read. */
+    private <T> List<T> mapTails(TableEntry table, List<LogRange> ranges, BiFunction<LogRange, TailView, T> counter) {
+        return WorkerFailures.runMovableWork(() -> TaskGroup.mapConcurrently(
+                ranges,
+                MAX_COUNTED_SHARD_COUNT,
+                range -> counter.apply(
+                        range,
+                        tails.getTail(table, range.shard(), range.start()).getView())));
     }
 
     /** Workers that start together restore the same saved views, and need all their time for their own loads. */

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.system;
 
+import com.google.common.base.Suppliers;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.concurrent.Futures;
@@ -9,6 +10,7 @@ import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.Coordinator;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Role;
@@ -26,18 +28,25 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The system tables of tables, their two tiers and their snapshots. */
 public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive archive, Coordinator coordinator) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorageTables.class);
     private static final int MAX_CONCURRENT_READS = 16;
 
     private record Lag(String nodeName, double seconds) {}
 
     private record TieringRow(
-            TableEntry table, Optional<SnapshotTotals> snapshot, long tailRowCount, Optional<Lag> lag) {}
+            TableEntry table,
+            Optional<SnapshotTotals> snapshot,
+            Supplier<Optional<Long>> tailRowCount,
+            Optional<Lag> lag) {}
 
     private record SnapshotRow(String tableName, ArchivePointer pointer, SnapshotTotals totals) {}
 
@@ -89,7 +98,10 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                         "archive_bytes",
                         DataType.BIGINT,
                         row -> row.snapshot().map(SnapshotTotals::sizeInBytes).orElse(0L))
-                .addColumn("tail_rows", DataType.BIGINT, TieringRow::tailRowCount)
+                .addColumn(
+                        "tail_rows",
+                        DataType.BIGINT,
+                        row -> row.tailRowCount().get().orElse(null))
                 .addColumn(
                         "node_name",
                         DataType.TEXT,
@@ -119,16 +131,38 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
 
     private List<TieringRow> readTiering(SystemContext context) {
         Map<String, Lag> lagsByTable = readLags();
+        PinnedCut cut = context.getCut();
+        // Only a statement that reads tail_rows waits for the workers.
+        Supplier<Map<Long, Optional<Long>>> tailRowCounts =
+                Suppliers.memoize(() -> cut.getCatalog().getTables().stream()
+                        .gather(Gatherers.mapConcurrent(
+                                MAX_CONCURRENT_READS,
+                                table -> Map.entry(table.definition().id(), countTailRows(table, cut))))
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
         return listTables(context)
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_READS,
                         table -> new TieringRow(
                                 table,
                                 archive.loadSnapshot(table).findTotals(),
-                                coordinator.countTailChanges(table, context.getCut()),
+                                () -> tailRowCounts
+                                        .get()
+                                        .getOrDefault(table.definition().id(), Optional.empty()),
                                 Optional.ofNullable(lagsByTable.get(
                                         Long.toString(table.definition().id()))))))
                 .toList();
+    }
+
+    /** Returns nothing if no worker can count, which must not hide the other tables and columns. */
+    private Optional<Long> countTailRows(TableEntry table, PinnedCut cut) {
+        try {
+            return Optional.of(coordinator.countTailChanges(table, cut));
+        } catch (SonmarException e) {
+            Futures.checkInterrupted();
+            LOGGER.warn(
+                    "Cannot count the tail of table {}: {}", table.definition().name(), e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /**

@@ -105,6 +105,8 @@ class SpillFaultTest {
                             .formatted(start, start + 249));
                 }
 
+                assertThat(client.queryValue("SELECT archive_rows + tail_rows FROM sonmar.tiering"))
+                        .isEqualTo("4000");
                 client.execute("CALL sonmar.tier('documents')");
 
                 assertThat(client.queryValue("SELECT count(*) FROM documents")).isEqualTo("4000");

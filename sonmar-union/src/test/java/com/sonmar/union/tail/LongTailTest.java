@@ -113,6 +113,26 @@ class LongTailTest {
         assertThat(readRows(smallTail.getView().getRuns(ScanBounds.ALL))).hasSameSizeAs(rowsByPosition.getLast());
     }
 
+    @Test
+    void countsARangeBeyondTheTailWithoutMemoryOrDisk() {
+        TableDefinition table = createTable(1, List.of(0));
+        appendEntries(table, ENTRY_COUNT);
+        ShardTail whole = createTail(table, new SpillableMemory(1 << 28, directory, 0));
+        whole.readUpTo(ENTRY_COUNT);
+        TailView empty = createTail(table, new SpillableMemory(0, directory, 0)).getView();
+        TailCounter counter = new TailCounter(log);
+
+        for (int trial = 0; trial < 20; trial++) {
+            LogRange range = new LogRange(0, 0, 1 + random.nextInt(ENTRY_COUNT));
+            TailView prefix = whole.getView().narrow(new LogRange(0, 0, random.nextInt(ENTRY_COUNT)));
+            long[] expectedCounts = new long[BUCKET_COUNT];
+            whole.getView().narrow(range).advanceOffsets(expectedCounts);
+
+            assertThat(counter.countChanges(table, range, trial % 2 == 0 ? empty : prefix))
+                    .isEqualTo(expectedCounts);
+        }
+    }
+
     private static TableDefinition createTable(long id, List<Integer> primaryKey) {
         return new TableDefinition(
                 id,

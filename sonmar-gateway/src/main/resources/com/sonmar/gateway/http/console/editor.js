@@ -101,7 +101,7 @@ async function describeCut({cut, tables}) {
   }
   try {
     const {rows} = await runQuery('SELECT table_name, archive_rows, tail_rows FROM sonmar.tiering ORDER BY 1', cut);
-    const formatCount = count => Number(formatValue(count)).toLocaleString('en');
+    const formatCount = count => count === null ? 'an unknown number of' : Number(formatValue(count)).toLocaleString('en');
     for (const [name, archiveRowCount, tailRowCount] of rows.filter(([name]) => tables.includes(name))) {
       list.append(createElement('dt', {}, name), createElement('dd', {},
           `${formatCount(archiveRowCount)} rows in the archive, ${formatCount(tailRowCount)} changes in the log`));
