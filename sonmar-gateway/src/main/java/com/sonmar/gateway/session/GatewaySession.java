@@ -135,6 +135,11 @@ public final class GatewaySession implements Session {
         statementMemory.reserveForText(sql);
     }
 
+    /** For a caller that records the outcome of the key itself. */
+    public void clearIdempotencyKey() {
+        getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+    }
+
     void reserveParameterMemory(String sql, List<Value> parameters) {
         statementMemory.reserveForParameters(sql, parameters);
     }
