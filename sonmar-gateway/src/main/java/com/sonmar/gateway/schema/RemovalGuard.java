@@ -224,11 +224,12 @@ final class RemovalGuard {
                                 && findUnchanged(table, fresh).isEmpty());
     }
 
-    /** The writes after a boundary follow the transaction's DDL, but were planned with the names and constraints of {@code committed}. */
+    /** The writes after a boundary follow the transaction's DDL, but were planned with the names, defaults and constraints of {@code committed}. */
     private static boolean acceptsEarlierRows(Catalog committed, Catalog next, TableRead table) {
         if (!(committed.findTable(table.getTableId()).orElse(null) instanceof TableEntry before)
                 || !(next.findTable(table.getTableId()).orElse(null) instanceof TableEntry after)
-                || !before.definition().name().equals(after.definition().name())) {
+                || !before.definition().name().equals(after.definition().name())
+|| !committed.getColumnDefaults(table.getTableId()).equals(next.getColumnDefaults(table.getTableId()))) {
             return false;
         }
         Map<Integer, Column> removedColumns =

@@ -117,6 +117,42 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @Test
+    void reloadKeepsNoRowWithAFormerDefault() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + "ALTER TABLE target ALTER n SET DEFAULT 5");
+        second.execute("INSERT INTO target (id) VALUES (2)");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:null 9:90");
+    }
+
+    /** Each reply and the final rows are those of the serial order: write, block, later write. */
+    @Test
+    void writeBesideAnUncommittedDropPrecedesItsBlock() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; CREATE TABLE second_copy AS SELECT 1 AS id; DROP TABLE target");
+        second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
+        assertRows("target", "2:20 9:90");
+        second.assertFails("42P01", "TABLE second_copy");
+
+        first.execute("COMMIT");
+
+        second.assertFails("42P01", LIVE_INSERT);
+        assertRows("second_copy", "1");
+        assertRows("source", "2:20");
+    }
+
+    /** These blocks have read a state without the write, so the write cannot precede them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE target; DROP TABLE target"})
+    void dropThatCannotFollowAConcurrentWriteFails(String block) throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN;" + block);
+        second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
+    }
+
+    @Test
     void reloadThatAddsAColumnKeepsAConcurrentRow() throws SQLException {
         createAppendOnlyTables();
         first.execute("BEGIN; TRUNCATE target;" + LOAD + "ALTER TABLE target ADD m int");
