@@ -98,6 +98,15 @@ public final class FunctionResolver {
         });
     }
 
+    /** Returns whether {@code expression} calls a function of the cut, or converts a constant such as {@code 'now'}. */
+    public static boolean readsCurrentTime(Expression expression) {
+        return Expressions.anyMatch(expression, node -> switch (node) {
+            case Expression.Call call -> getFunction(call).traits().contains(Trait.USES_CUT);
+            case Expression.Cast cast -> cast.operand() instanceof Expression.Constant && dependsOnStatement(cast);
+            default -> false;
+        });
+    }
+
     private static boolean canBeRelativeTime(Expression text) {
         return switch (text) {
             case Expression.Constant(Value value) -> {

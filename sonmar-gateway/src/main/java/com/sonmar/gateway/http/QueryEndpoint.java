@@ -82,9 +82,9 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                 KeyedCommand command = key != null && RequestStatements.isKeyedCommand(statement, key)
                         ? new KeyedCommand(services, user, key, sql)
                         : null;
-if (command != null) {
-session.clearIdempotencyKey();
-}
+                if (command != null) {
+                    session.clearIdempotencyKey();
+                }
                 json.writeStartObject();
                 RowOutput rowOutput = new RowOutput(json, output, timeout);
                 if (command != null && command.recordStart().orElse(null) instanceof String earlierTag) {

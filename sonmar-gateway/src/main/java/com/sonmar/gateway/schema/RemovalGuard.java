@@ -229,7 +229,9 @@ final class RemovalGuard {
         if (!(committed.findTable(table.getTableId()).orElse(null) instanceof TableEntry before)
                 || !(next.findTable(table.getTableId()).orElse(null) instanceof TableEntry after)
                 || !before.definition().name().equals(after.definition().name())
-|| !committed.getColumnDefaults(table.getTableId()).equals(next.getColumnDefaults(table.getTableId()))) {
+                || !committed
+                        .getColumnDefaults(table.getTableId())
+                        .equals(next.getColumnDefaults(table.getTableId()))) {
             return false;
         }
         Map<Integer, Column> removedColumns =

@@ -3,6 +3,7 @@ package com.sonmar.ingest.mutation;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
@@ -87,12 +88,8 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         }
         runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
             memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
-            InputRows applied = !getTable().isVersioned() || statement.comparesVersions()
-                    ? rows
-                    : KeyVersions.omitStaleChanges(getTable(), rows, input::findVersion);
-            if (applied.rows().rowCount() < rows.rows().rowCount() && statement.readsCurrentTime()) {
-                throw new StaleTimeException(getTable().name());
-            }
+            InputRows applied =
+                    !getTable().isVersioned() || statement.comparesVersions() ? rows : resolveStaleChanges(rows, input);
             changes.add(validator.validate(
                     applied.withFirstColumns(getTable().columns().size())));
             if (cut.findReturnedRows() instanceof ReturnedRows returned) {
@@ -100,6 +97,29 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             }
         }));
         changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
+    }
+
+    /** A write that has overtaken a version computed from the time is no later change: the statement follows it, at a later time. */
+    private InputRows resolveStaleChanges(InputRows rows, KeyedStatement.InputLookup input) {
+        TableDefinition table = getTable();
+        InputRows applied = KeyVersions.omitStaleChanges(table, rows, input::findVersion);
+        if (applied.rows().rowCount() == rows.rows().rowCount()) {
+            return applied;
+        }
+        VersionLineage version = statement.traceVersion();
+        if (!version.readsCurrentTime()) {
+            return applied;
+        }
+        if (!version.isEqualInAllRows()) {
+            throw new StaleTimeException(table.name());
+        }
+        try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut()) {
+            long laterVersion = version.computeVersion(cut.createEvaluationContext(freshCut.getCut()));
+            return KeyVersions.omitStaleChanges(
+                    table,
+                    KeyVersions.replaceStaleVersions(table, rows, input::findVersion, laterVersion),
+                    input::findVersion);
+        }
     }
 
     /** Runs {@code reader}, which uses {@link #cut}. That may have expired while the transaction was idle. */

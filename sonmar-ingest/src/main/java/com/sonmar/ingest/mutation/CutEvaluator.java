@@ -133,8 +133,12 @@ public final class CutEvaluator implements AutoCloseable {
     }
 
     EvaluationContext getEvaluationContext() {
+        return createEvaluationContext(getCut());
+    }
+
+    EvaluationContext createEvaluationContext(Cut evaluatedCut) {
         return new EvaluationContext(
-                getCut().timestampMicros(), timeZone, services.cuts().formatToken(getCut()));
+                evaluatedCut.timestampMicros(), timeZone, services.cuts().formatToken(evaluatedCut));
     }
 
     void runPlan(PlanNode plan, Consumer<Batch> consumer) {

@@ -16,7 +16,6 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
@@ -125,10 +124,18 @@ public final class InsertOnConflict implements KeyedStatement {
     }
 
     @Override
-    public boolean readsCurrentTime() {
-        return action instanceof ConflictAction.DoUpdate update
-                && (StatementRows.readsCurrentTime(source)
-                        || update.newRow().stream().anyMatch(FunctionResolver::dependsOnStatement));
+    public VersionLineage traceVersion() {
+        if (!(action instanceof ConflictAction.DoUpdate update)) {
+            return VersionLineage.UNTIMED;
+        }
+        int column = KeyVersions.getColumn(table);
+        int columnCount = table.columns().size();
+        VersionLineage updated = VersionLineage.traceExpression(
+                update.newRow().get(column),
+                index -> index < columnCount
+                        ? VersionLineage.createRowValue(table.getColumnType(index), false)
+                        : VersionLineage.traceColumn(source, index - columnCount));
+        return updated.mergeWith(VersionLineage.traceColumn(source, column));
     }
 
     @Override

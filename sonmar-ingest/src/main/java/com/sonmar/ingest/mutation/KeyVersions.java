@@ -69,7 +69,7 @@ final class KeyVersions {
         for (int row = 0; row < rows.rowCount(); row++) {
             Long current = currentVersions.apply(RowKey.of(table, rows, row));
             Long version = findVersion(table, new RowReference(rows, row));
-            if (version == null || current == null || version >= current) {
+            if (!isStale(version, current)) {
                 versions.appendObject(version == null && changes.isDelete(row) ? current : version);
                 deletes[count] = changes.isDelete(row);
                 keptRows[count++] = row;
@@ -80,7 +80,30 @@ final class KeyVersions {
         return new InputRows(new Batch(columns, count), changes.deletes() == null ? null : deletes);
     }
 
-    private static int getColumn(TableDefinition table) {
+    /** Returns {@code changes} with {@code laterVersion} in those that are below their key's version. */
+    static InputRows replaceStaleVersions(
+            TableDefinition table,
+            InputRows changes,
+            Function<RowKey, @Nullable Long> currentVersions,
+            long laterVersion) {
+        int column = getColumn(table);
+        Batch rows = changes.rows();
+        VectorBuilder versions = new VectorBuilder(table.getColumnType(column), rows.rowCount());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            Long current = currentVersions.apply(RowKey.of(table, rows, row));
+            Long version = findVersion(table, new RowReference(rows, row));
+            versions.appendObject(isStale(version, current) ? Long.valueOf(laterVersion) : version);
+        }
+        List<Vector> columns = new ArrayList<>(rows.columns());
+        columns.set(column, versions.build());
+        return new InputRows(new Batch(columns, rows.rowCount()), changes.deletes());
+    }
+
+    private static boolean isStale(@Nullable Long version, @Nullable Long currentVersion) {
+        return version != null && currentVersion != null && version < currentVersion;
+    }
+
+    static int getColumn(TableDefinition table) {
         return table.findVersionColumn().orElseThrow();
     }
 }

@@ -102,8 +102,8 @@ final class KeyedMerge implements KeyedStatement {
     }
 
     @Override
-    public boolean readsCurrentTime() {
-        return StatementRows.readsCurrentTime(command.source());
+    public VersionLineage traceVersion() {
+        return VersionLineage.traceColumn(command.source(), KeyVersions.getColumn(table));
     }
 
     @Override

@@ -50,8 +50,8 @@ public interface KeyedStatement {
     /** Returns whether the input rows of {@link #evaluateKeys} must end with {@link CutEvaluator#HIDDEN_COLUMNS}. */
     boolean readsHiddenColumns();
 
-    /** Returns whether a change that depends on its key's row may also depend on the time of the statement's cut. */
-    boolean readsCurrentTime();
+    /** Returns how it computes the versions of changes that depend on their keys' rows. The table has a version column. */
+    VersionLineage traceVersion();
 
     /** Returns whether it leaves out the changes whose version is below that of their key. */
     default boolean comparesVersions() {

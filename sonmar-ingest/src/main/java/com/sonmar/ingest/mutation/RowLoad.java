@@ -125,8 +125,8 @@ public final class RowLoad implements KeyedStatement {
     }
 
     @Override
-    public boolean readsCurrentTime() {
-        return false;
+    public VersionLineage traceVersion() {
+        return VersionLineage.UNTIMED;
     }
 
     @Override

@@ -10,7 +10,6 @@ import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.append.RowValidator;
@@ -63,11 +62,6 @@ public final class StatementRows {
                                 : insert.onConflict());
             default -> withSource(command, source);
         };
-    }
-
-    static boolean readsCurrentTime(PlanNode plan) {
-        return Plans.containsNode(
-                plan, node -> Plans.getExpressions(node).stream().anyMatch(FunctionResolver::dependsOnStatement));
     }
 
     static UnaryOperator<Expression> createNonceBinder() {

@@ -84,8 +84,8 @@ final class UpdateOrDelete implements KeyedStatement {
     }
 
     @Override
-    public boolean readsCurrentTime() {
-        return StatementRows.readsCurrentTime(source);
+    public VersionLineage traceVersion() {
+        return deletes ? VersionLineage.UNTIMED : VersionLineage.traceColumn(source, KeyVersions.getColumn(table));
     }
 
     @Override

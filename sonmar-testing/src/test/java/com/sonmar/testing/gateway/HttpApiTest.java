@@ -233,7 +233,8 @@ class HttpApiTest {
         assertThat(cluster.queryRows("TABLE resent")).hasSize(3);
 
         cluster.execute("CREATE VIEW resent_view AS SELECT 1 AS id");
-        String skipped = sendQuery(Map.of("sql", "CREATE TABLE IF NOT EXISTS resent_view AS SELECT 2 AS id"), header).body();
+        String skipped = sendQuery(Map.of("sql", "CREATE TABLE IF NOT EXISTS resent_view AS SELECT 2 AS id"), header)
+                .body();
         assertThat(MAPPER.readTree(skipped).path("tag").asText()).as(skipped).isEqualTo("CREATE TABLE AS");
 
         assertError(sendQuery(Map.of("sql", "DROP TABLE resent_later"), header), 400, "42P01");

@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -102,6 +103,8 @@ class VersionColumnTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 "UPDATE t SET n = n + 1, at = now() WHERE id = 1",
+                "UPDATE t SET n = n + 1, at = CASE WHEN n >= 0 THEN now() END WHERE id = 1",
+                "MERGE INTO t USING (VALUES (1)) s (id) ON s.id = t.id WHEN MATCHED THEN UPDATE SET n = n + 1, at = now()",
                 "INSERT INTO t VALUES (1, 0, now()) ON CONFLICT (id) DO UPDATE SET n = t.n + 1, at = excluded.at"
             })
     void concurrentIncrementsWithTheCurrentTimeAsVersionAllApply(String increment) throws SQLException {
@@ -118,6 +121,49 @@ class VersionColumnTest extends TwoSessionFixture {
         });
 
         assertRows("(SELECT n FROM t) counter", "40");
+    }
+
+    /** A block has reported its row count, so its error shows that the replay has skipped the row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET v = 2, a = 'late' WHERE now() > '2020-01-01'",
+                "UPDATE t SET v = 2, a = now()::text",
+                "UPDATE t SET v = s.v, a = s.a FROM (SELECT id, 2 AS v, now()::text AS a FROM plain) s WHERE s.id = t.id",
+                "INSERT INTO t VALUES (1, 2, now()::text) ON CONFLICT (id) DO UPDATE SET v = excluded.v, a = excluded.a",
+                "MERGE INTO t USING plain s ON s.id = t.id WHEN MATCHED THEN UPDATE SET v = 2, a = now()::text"
+            })
+    void overtakenChangeIsSkippedIfItsVersionDoesNotReadTheTime(String change) throws Exception {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b'); INSERT INTO plain VALUES (1, 'a', 'b')");
+
+        first.execute("BEGIN;" + change);
+        second.execute("UPDATE t SET v = 3");
+
+        assertThatThrownBy(() -> first.execute("COMMIT")).hasMessageContaining("no longer affects the rows");
+        assertRows("t", "1:3:a:b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = n + 1, at = now()",
+                "UPDATE t SET n = n + 1, at = s.at FROM (SELECT id, now() AS at FROM generate_series(1, 2) id) s WHERE s.id = t.id",
+                "INSERT INTO t VALUES (1, 0, now()), (2, 0, now()) ON CONFLICT (id) DO UPDATE SET n = t.n + 1, at = excluded.at"
+            })
+    void overtakenVersionOfTheCurrentTimeAdvances(String change) throws SQLException {
+        first.execute(
+                "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int, at timestamp) WITH (version_column = 'at')");
+        first.execute("INSERT INTO t VALUES (1, 0, '2020-01-01'), (2, 0, '2020-01-01')");
+
+        first.execute("BEGIN;" + change);
+        second.execute("UPDATE t SET n = 10, at = now() WHERE id = 1");
+        first.execute("COMMIT");
+        assertRows("(SELECT id, n FROM t) counters", "1:11 2:1");
+
+        first.execute("BEGIN;" + change);
+        second.execute("UPDATE t SET n = 20, at = '2999-01-01' WHERE id = 1");
+        first.assertFails("40001", "COMMIT");
+        assertRows("(SELECT id, n FROM t) counters", "1:20 2:1");
     }
 
     /** The delete of key 3 is still in the log, and has a higher version than its expired row. */
