@@ -33,6 +33,32 @@ class SpillableMemoryTest {
     private Path directory;
 
     @Test
+    void evictableBytesSpillBeforeMutableArrays() {
+        int copyBytes = 2 * SpillExtent.PAGE_BYTES;
+        SpillableMemory memory = new SpillableMemory(10L * copyBytes, directory);
+        byte[] bytes = createRandomBytes(copyBytes + 500);
+        List<SpillableBytes> copies = new ArrayList<>();
+        // These keep evicted memory allocated, so that no collection changes the counts.
+        List<ByteBuffer> buffers = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            copies.add(memory.copyBytes(bytes, copyBytes, Placement.EVICTABLE));
+            if (copies.getLast().findResidentBytes() instanceof ByteBuffer buffer) {
+                buffers.add(buffer);
+            }
+        }
+
+        SpillableLongs mutable = memory.allocateLongs(200);
+
+        long spilledCount =
+                copies.stream().filter(copy -> copy.findResidentBytes() == null).count();
+        assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledCount * copyBytes);
+        assertThat(memory.getNativeBytes()).isEqualTo((long) buffers.size() * copyBytes + 1600);
+        assertThat(LongStream.range(0, 200).map(mutable::getLong)).containsOnly(0L);
+        assertThat(buffers).allMatch(ByteBuffer.wrap(bytes, 0, copyBytes)::equals);
+        assertThat(copies).allMatch(copy -> copy.readRange(0, copyBytes).equals(ByteBuffer.wrap(bytes, 0, copyBytes)));
+    }
+
+    @Test
     void unreadBytesMakeRoomForNewOnes() {
         SpillableMemory memory = new SpillableMemory(1_000_000, directory);
         byte[] bytes = createRandomBytes(15_000);
@@ -140,14 +166,20 @@ class SpillableMemoryTest {
             for (int index = 0; index < 10; index++) {
                 allocatedBytes += memory.copyBytes(bytes, random.nextInt(1, bytes.length), Placement.EVICTABLE)
                         .getSize();
+                SpillableLongs temporary = memory.allocateLongs(random.nextInt(1, 2500));
+                assertThat(LongStream.range(0, temporary.getLength())
+                                .map(temporary::getLong)
+                                .toArray())
+                        .isEqualTo(new long[(int) temporary.getLength()]);
+                LongStream.range(0, temporary.getLength()).forEach(element -> temporary.setLong(element, 1));
+                allocatedBytes += temporary.getSizeInBytes();
             }
-            assertThat(memory.allocateLongs(1).getLong(0)).isZero();
-            retained.add(memory.copyBytes(new byte[] {-1}, 1, Placement.EVICTABLE));
+            retained.add(memory.copyBytes(bytes, 16, Placement.EVICTABLE));
             ManagementFactory.getMemoryMXBean().gc();
         }
 
         assertThat(memory.getSpilledBytes()).isLessThan(allocatedBytes / 5);
-        assertThat(retained).allMatch(copy -> copy.readRange(0, 1).get() == -1);
+        assertThat(retained).allMatch(copy -> copy.readRange(0, 16).equals(ByteBuffer.wrap(bytes, 0, 16)));
     }
 
     @Test
