@@ -5,13 +5,16 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -106,18 +109,24 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         if (applied.rows().rowCount() == rows.rows().rowCount()) {
             return applied;
         }
-        VersionLineage version = statement.traceVersion();
-        if (!version.readsCurrentTime()) {
+        List<Expression> branches = statement.traceVersion().listTimedBranches();
+        if (branches.isEmpty()) {
             return applied;
         }
-        if (!version.isEqualInAllRows()) {
+        if (!branches.stream().allMatch(VersionLineage::isEqualInAllRows)) {
             throw new StaleTimeException(table.name());
         }
         try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut()) {
-            long laterVersion = version.computeVersion(cut.createEvaluationContext(freshCut.getCut()));
+            Map<Long, Long> laterVersions = new HashMap<>();
+            for (Expression branch : branches) {
+                if (VersionLineage.computeVersion(branch, cut.getEvaluationContext()) instanceof Long version
+                        && VersionLineage.computeVersion(branch, cut.createEvaluationContext(freshCut.getCut())) instanceof Long laterVersion) {
+                    laterVersions.put(version, laterVersion);
+                }
+            }
             return KeyVersions.omitStaleChanges(
                     table,
-                    KeyVersions.replaceStaleVersions(table, rows, input::findVersion, laterVersion),
+                    KeyVersions.replaceStaleVersions(table, rows, input::findVersion, laterVersions),
                     input::findVersion);
         }
     }

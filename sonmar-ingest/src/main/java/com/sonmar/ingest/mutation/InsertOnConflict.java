@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** {@code INSERT ... ON CONFLICT} on a keyed table. After a conflict it rereads only its keys, also where its source scans the table. */
 public final class InsertOnConflict implements KeyedStatement {
@@ -135,7 +136,7 @@ public final class InsertOnConflict implements KeyedStatement {
                 index -> index < columnCount
                         ? VersionLineage.createRowValue(table.getColumnType(index), false)
                         : VersionLineage.traceColumn(source, index - columnCount));
-        return updated.mergeWith(VersionLineage.traceColumn(source, column));
+        return VersionLineage.mergeAlternatives(table.getColumnType(column), Stream.of(updated, VersionLineage.traceColumn(source, column)));
     }
 
     @Override

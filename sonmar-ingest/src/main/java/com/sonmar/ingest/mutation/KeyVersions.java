@@ -80,19 +80,19 @@ final class KeyVersions {
         return new InputRows(new Batch(columns, count), changes.deletes() == null ? null : deletes);
     }
 
-    /** Returns {@code changes} with {@code laterVersion} in those that are below their key's version. */
+    /** Returns {@code changes} in which {@code laterVersions} has mapped each version that is below that of its key. */
     static InputRows replaceStaleVersions(
             TableDefinition table,
             InputRows changes,
             Function<RowKey, @Nullable Long> currentVersions,
-            long laterVersion) {
+            Map<Long, Long> laterVersions) {
         int column = getColumn(table);
         Batch rows = changes.rows();
         VectorBuilder versions = new VectorBuilder(table.getColumnType(column), rows.rowCount());
         for (int row = 0; row < rows.rowCount(); row++) {
             Long current = currentVersions.apply(RowKey.of(table, rows, row));
             Long version = findVersion(table, new RowReference(rows, row));
-            versions.appendObject(isStale(version, current) ? Long.valueOf(laterVersion) : version);
+            versions.appendObject(isStale(version, current) ? laterVersions.getOrDefault(version, version) : version);
         }
         List<Vector> columns = new ArrayList<>(rows.columns());
         columns.set(column, versions.build());

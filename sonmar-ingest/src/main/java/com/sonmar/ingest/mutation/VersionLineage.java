@@ -1,7 +1,5 @@
 package com.sonmar.ingest.mutation;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.JoinType;
@@ -13,6 +11,8 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a statement computes a column from the time of its cut.
@@ -31,24 +31,14 @@ public record VersionLineage(Expression expression) {
         return switch (plan) {
             case PlanNode.Project project ->
                 traceExpression(project.expressions().get(column), index -> traceColumn(project.input(), index));
-            case PlanNode.Values values ->
-                values.rows().stream()
-                        .map(row -> new VersionLineage(row.get(column)))
-                        .reduce(VersionLineage::mergeWith)
-                        .orElse(createRowValue(type, false));
+            case PlanNode.Values values -> mergeAlternatives(type, values.rows().stream().map(row -> new VersionLineage(row.get(column))));
             case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Barrier _, PlanNode.UnionAll _ ->
-                Plans.getInputs(plan).stream()
-                        .map(input -> traceColumn(input, column))
-                        .reduce(VersionLineage::mergeWith)
-                        .orElseThrow();
+                mergeAlternatives(type, Plans.getInputs(plan).stream().map(input -> traceColumn(input, column)));
             case PlanNode.Join join -> {
                 VersionLineage side = traceSides(join.left(), join.right(), column);
-                yield join.joinType() == JoinType.INNER ? side : createRowValue(type, side.readsCurrentTime());
+                yield join.joinType() == JoinType.INNER ? side : mergeAlternatives(type, Stream.of(side, createRowValue(type, false)));
             }
-            case PlanNode.Apply apply ->
-                createRowValue(
-                        type,
-                        traceSides(apply.input(), apply.subquery(), column).readsCurrentTime());
+            case PlanNode.Apply apply -> mergeAlternatives(type, Stream.of(traceSides(apply.input(), apply.subquery(), column), createRowValue(type, false)));
             default ->
                 createRowValue(
                         type,
@@ -72,24 +62,42 @@ public record VersionLineage(Expression expression) {
         return new VersionLineage(new Expression.ColumnReference(readsCurrentTime ? TIMED_ROW_VALUE : ROW_VALUE, type));
     }
 
-    /** Returns the lineage of a column whose rows have either this one or {@code other}. */
-    VersionLineage mergeWith(VersionLineage other) {
-        return equals(other) ? this : createRowValue(expression.type(), readsCurrentTime() || other.readsCurrentTime());
+    /** Returns the lineage of a column in which each row has one of {@code alternatives}. */
+    static VersionLineage mergeAlternatives(DataType type, Stream<VersionLineage> alternatives) {
+        List<Expression> expressions = alternatives.map(VersionLineage::expression).distinct().toList();
+        if (expressions.size() == 1) {
+            return new VersionLineage(expressions.getFirst());
+        }
+        return new VersionLineage(new Expression.Coalesce(Stream.concat(
+                Stream.of(createRowValue(type, false).expression), expressions.stream().filter(VersionLineage::readsCurrentTime)).toList()));
     }
 
-    boolean readsCurrentTime() {
-        return FunctionResolver.readsCurrentTime(expression)
-                || Expressions.getReferencedColumns(expression).get(TIMED_ROW_VALUE);
+    /** Returns the expressions that read the time, and of which a row's version may be the result. */
+    List<Expression> listTimedBranches() {
+        return streamBranches(expression).filter(VersionLineage::readsCurrentTime).distinct().toList();
     }
 
-    boolean isEqualInAllRows() {
-        return Expressions.getReferencedColumns(expression).isEmpty() && !Expressions.containsVolatile(expression);
+    static boolean isEqualInAllRows(Expression branch) {
+        return !Expressions.anyMatch(branch, node -> node instanceof Expression.ColumnReference || node instanceof Expression.Parameter || node instanceof Expression.Volatile);
     }
 
-    /** Returns the version in {@code context}. Requires {@link #isEqualInAllRows}. */
-    long computeVersion(EvaluationContext context) {
-        Batch result = CutEvaluator.evaluateExpressions(List.of(expression), new Batch(List.of(), 1), context);
-        return (Long) requireNonNull(result.getColumn(0).getObject(0));
+    /** Requires {@link #isEqualInAllRows}. */
+    static @Nullable Long computeVersion(Expression branch, EvaluationContext context) {
+        Batch result = CutEvaluator.evaluateExpressions(List.of(branch), new Batch(List.of(), 1), context);
+        return (Long) result.getColumn(0).getObject(0);
+    }
+
+    private static Stream<Expression> streamBranches(Expression expression) {
+        return switch (expression) {
+            case Expression.Case choice -> Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).flatMap(VersionLineage::streamBranches);
+            case Expression.Coalesce coalesce -> coalesce.operands().stream().flatMap(VersionLineage::streamBranches);
+case Expression.Cast cast -> streamBranches(cast.operand()).map(branch -> Expressions.withChildren(cast, List.of(branch)));
+            default -> Stream.of(expression);
+        };
+    }
+
+    private static boolean readsCurrentTime(Expression expression) {
+        return FunctionResolver.readsCurrentTime(expression) || Expressions.getReferencedColumns(expression).get(TIMED_ROW_VALUE);
     }
 
     private static VersionLineage traceSides(PlanNode left, PlanNode right, int column) {
