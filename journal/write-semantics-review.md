@@ -11,7 +11,8 @@ Each was run on Sonmar. The first two also ran on PostgreSQL 15.18, with the sam
 | After the `DROP`; the name stays free | Acknowledged, and dropped | It waits, and gets `42P01` |
 
 Only the last row loses a row that PostgreSQL refuses. Its result is that of the first row: the write is acknowledged before the `COMMIT`, and ordered before the block.
-A `40001` there was rejected. It would save no row that arrives a moment earlier, and a table with a steady writer could not be dropped in such a block. Unchanged.
+A `40001` there was rejected. It would save no row that arrives a moment earlier, and a table with a steady writer could not be dropped in such a block.
+`ConcurrentMessageTest.writeBesideAnUncommittedDropPrecedesItsBlock` shows that order. It did not exist if [a read followed the `DROP`](bugs/drop-before-read-splits-concurrent-write.md).
 
 ## Scans that stay at the cut after a conflict
 

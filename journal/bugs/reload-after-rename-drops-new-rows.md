@@ -4,5 +4,5 @@
 - **How it showed:** Another session wrote to `t` during `BEGIN; ALTER TABLE t RENAME TO t_old; CREATE TABLE t; load; DROP TABLE t_old; COMMIT`. Both succeeded, and the row was gone.
 - **Cause:** The guard started at the `DROP`, which no load followed. In PostgreSQL the writer waits from the `RENAME` on.
 - **Fix:** For a table that the block empties, the guard starts at its first `RENAME`.
-- **Cost:** Such a block fails with `40001` beside writers. A block that loads a new table first, and then drops the old one unread, still removes the writes up to its commit, which are ordered before its `DROP`.
+- **Cost:** Such a block fails with `40001` beside writers. A block that loads a new table first, and then drops the old one unread, still removes the writes up to its commit, which are ordered before its `DROP` (`ConcurrentMessageTest.writeBesideAnUncommittedDropPrecedesItsBlock`).
 - **Test:** `ConcurrentMessageTest.reloadThatDropsTheRenamedTableLastKeepsAConcurrentWrite`.

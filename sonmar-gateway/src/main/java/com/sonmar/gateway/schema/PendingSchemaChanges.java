@@ -353,7 +353,7 @@ public final class PendingSchemaChanges {
                     .collect(Collectors.toSet());
             return removalGuard.createConditions(
                     fresh,
-                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, writtenTableIds),
+                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, idsChangedBeforeRead, writtenTableIds),
                     pinnedBoundary);
         }
     }

@@ -15,6 +15,7 @@ import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A table that the transaction has read, and whose rows, read columns or names it removes, is unchanged since that read.
  *   <li>A table whose rows it replaces is unchanged since its first DDL on that table, or else has the {@link TruncateBoundary}.
+ *   <li>A write to a table that it drops precedes the whole transaction. So if a read follows the DROP, either that table or all
+ *       read tables are unchanged.
  *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads or empties and
  *       the keyed ones that it writes are unchanged since the boundary, and no such write has read a table that it changes.
  * </ul>
@@ -56,9 +59,15 @@ final class RemovalGuard {
      * @param next the catalog after it
      * @param emptiedTables those that it truncates or drops, each at the first statement that changed it
      * @param replacedIds those of them that get other rows under their names, or whose removal a read has followed
+     * @param idsChangedBeforeRead the tables that it has changed before its last read
      * @param writtenIds the tables to which the transaction writes
      */
-    record Removals(Catalog next, List<TableRead> emptiedTables, Set<Long> replacedIds, Set<Long> writtenIds) {}
+    record Removals(
+            Catalog next,
+            List<TableRead> emptiedTables,
+            Set<Long> replacedIds,
+            Set<Long> idsChangedBeforeRead,
+            Set<Long> writtenIds) {}
 
     /** A boundary whose log entries {@code pin} retains. */
     record PinnedBoundary(TruncateBoundary boundary, PinnedCut pin) {}
@@ -132,6 +141,14 @@ final class RemovalGuard {
                 guarded.add(read);
             }
         }
+        List<TableRead> droppedBeforeRead = removals.emptiedTables().stream()
+                .filter(table -> !removals.replacedIds().contains(table.getTableId())
+                        && removals.idsChangedBeforeRead().contains(table.getTableId()))
+                .toList();
+        guarded.addAll(
+                !areUnchanged(droppedBeforeRead, fresh) && areUnchanged(readsByTableId.values(), fresh)
+                        ? readsByTableId.values()
+                        : droppedBeforeRead);
         guarded.addAll(requiredTablesById.values());
         checkedTables = guarded.stream()
                 .map(earlier -> findUnchanged(earlier, fresh).orElseThrow(() -> createConflictError(earlier)))
@@ -252,6 +269,10 @@ final class RemovalGuard {
         return TableRead.findTable(fresh, earlier.getTableId()).filter(later -> detector.isUnchanged(earlier, later));
     }
 
+    private boolean areUnchanged(Collection<TableRead> tables, PinnedCut fresh) {
+        return tables.stream().allMatch(table -> findUnchanged(table, fresh).isPresent());
+    }
+
     private boolean removesReadValues(Catalog committed, Catalog next, long tableId) {
         TableDefinition before =
                 committed.findTable(tableId).map(TableEntry::definition).orElse(null);
@@ -272,7 +293,12 @@ final class RemovalGuard {
                         readColumnIds.containsEntry(tableId, column.id()) && !keptColumnIds.contains(column.id()));
     }
 
-    private static SonmarException createConflictError(TableRead table) {
+    private SonmarException createConflictError(TableRead table) {
+        if (requiredTablesById.containsKey(table.getTableId())) {
+            return SqlState.SERIALIZATION_FAILURE.toException(
+                    "could not serialize access to table \"%s\": it has changed since this transaction read rows that it replaces, or the _offset of its own rows",
+                    table.entry().definition().name());
+        }
         return SqlState.SERIALIZATION_FAILURE.toException(
                 "cannot remove or replace rows or a column of table \"%s\": it has changed since this transaction read, truncated or dropped it, or that was more than cut.retention ago",
                 table.entry().definition().name());

@@ -215,7 +215,7 @@ final class Transaction {
                 }
                 PinnedCut readCut = cut == null ? cuts.getSharedQueryCut() : cut;
                 schemaChanges.recordRead(scan, readCut);
-                if (cut != null) {
+                if (cut != null && !(plan instanceof PlanNode.Explain explain && !explain.analyzes())) {
                     guardBufferedOffsets(scan, cut);
                 }
                 schemaChanges.recordCopySource(scan.table(), readCut);

@@ -120,7 +120,8 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             Map<Long, Long> laterVersions = new HashMap<>();
             for (Expression branch : branches) {
                 if (VersionLineage.computeVersion(branch, cut.getEvaluationContext()) instanceof Long version
-                        && VersionLineage.computeVersion(branch, cut.createEvaluationContext(freshCut.getCut())) instanceof Long laterVersion) {
+                        && VersionLineage.computeVersion(branch, cut.createEvaluationContext(freshCut.getCut()))
+                                instanceof Long laterVersion) {
                     laterVersions.put(version, laterVersion);
                 }
             }

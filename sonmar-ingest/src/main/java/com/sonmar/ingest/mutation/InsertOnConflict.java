@@ -136,7 +136,8 @@ public final class InsertOnConflict implements KeyedStatement {
                 index -> index < columnCount
                         ? VersionLineage.createRowValue(table.getColumnType(index), false)
                         : VersionLineage.traceColumn(source, index - columnCount));
-        return VersionLineage.mergeAlternatives(table.getColumnType(column), Stream.of(updated, VersionLineage.traceColumn(source, column)));
+        return VersionLineage.mergeAlternatives(
+                table.getColumnType(column), Stream.of(updated, VersionLineage.traceColumn(source, column)));
     }
 
     @Override

@@ -31,14 +31,20 @@ public record VersionLineage(Expression expression) {
         return switch (plan) {
             case PlanNode.Project project ->
                 traceExpression(project.expressions().get(column), index -> traceColumn(project.input(), index));
-            case PlanNode.Values values -> mergeAlternatives(type, values.rows().stream().map(row -> new VersionLineage(row.get(column))));
+            case PlanNode.Values values ->
+                mergeAlternatives(type, values.rows().stream().map(row -> new VersionLineage(row.get(column))));
             case PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Barrier _, PlanNode.UnionAll _ ->
                 mergeAlternatives(type, Plans.getInputs(plan).stream().map(input -> traceColumn(input, column)));
             case PlanNode.Join join -> {
                 VersionLineage side = traceSides(join.left(), join.right(), column);
-                yield join.joinType() == JoinType.INNER ? side : mergeAlternatives(type, Stream.of(side, createRowValue(type, false)));
+                yield join.joinType() == JoinType.INNER
+                        ? side
+                        : mergeAlternatives(type, Stream.of(side, createRowValue(type, false)));
             }
-            case PlanNode.Apply apply -> mergeAlternatives(type, Stream.of(traceSides(apply.input(), apply.subquery(), column), createRowValue(type, false)));
+            case PlanNode.Apply apply ->
+                mergeAlternatives(
+                        type,
+                        Stream.of(traceSides(apply.input(), apply.subquery(), column), createRowValue(type, false)));
             default ->
                 createRowValue(
                         type,
@@ -64,21 +70,31 @@ public record VersionLineage(Expression expression) {
 
     /** Returns the lineage of a column in which each row has one of {@code alternatives}. */
     static VersionLineage mergeAlternatives(DataType type, Stream<VersionLineage> alternatives) {
-        List<Expression> expressions = alternatives.map(VersionLineage::expression).distinct().toList();
+        List<Expression> expressions =
+                alternatives.map(VersionLineage::expression).distinct().toList();
         if (expressions.size() == 1) {
             return new VersionLineage(expressions.getFirst());
         }
         return new VersionLineage(new Expression.Coalesce(Stream.concat(
-                Stream.of(createRowValue(type, false).expression), expressions.stream().filter(VersionLineage::readsCurrentTime)).toList()));
+                        Stream.of(createRowValue(type, false).expression),
+                        expressions.stream().filter(VersionLineage::readsCurrentTime))
+                .toList()));
     }
 
     /** Returns the expressions that read the time, and of which a row's version may be the result. */
     List<Expression> listTimedBranches() {
-        return streamBranches(expression).filter(VersionLineage::readsCurrentTime).distinct().toList();
+        return streamBranches(expression)
+                .filter(VersionLineage::readsCurrentTime)
+                .distinct()
+                .toList();
     }
 
     static boolean isEqualInAllRows(Expression branch) {
-        return !Expressions.anyMatch(branch, node -> node instanceof Expression.ColumnReference || node instanceof Expression.Parameter || node instanceof Expression.Volatile);
+        return !Expressions.anyMatch(
+                branch,
+                node -> node instanceof Expression.ColumnReference
+                        || node instanceof Expression.Parameter
+                        || node instanceof Expression.Volatile);
     }
 
     /** Requires {@link #isEqualInAllRows}. */
@@ -89,15 +105,19 @@ public record VersionLineage(Expression expression) {
 
     private static Stream<Expression> streamBranches(Expression expression) {
         return switch (expression) {
-            case Expression.Case choice -> Stream.concat(choice.results().stream(), Stream.of(choice.otherwise())).flatMap(VersionLineage::streamBranches);
+            case Expression.Case choice ->
+                Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
+                        .flatMap(VersionLineage::streamBranches);
             case Expression.Coalesce coalesce -> coalesce.operands().stream().flatMap(VersionLineage::streamBranches);
-case Expression.Cast cast -> streamBranches(cast.operand()).map(branch -> Expressions.withChildren(cast, List.of(branch)));
+            case Expression.Cast cast ->
+                streamBranches(cast.operand()).map(branch -> Expressions.withChildren(cast, List.of(branch)));
             default -> Stream.of(expression);
         };
     }
 
     private static boolean readsCurrentTime(Expression expression) {
-        return FunctionResolver.readsCurrentTime(expression) || Expressions.getReferencedColumns(expression).get(TIMED_ROW_VALUE);
+        return FunctionResolver.readsCurrentTime(expression)
+                || Expressions.getReferencedColumns(expression).get(TIMED_ROW_VALUE);
     }
 
     private static VersionLineage traceSides(PlanNode left, PlanNode right, int column) {

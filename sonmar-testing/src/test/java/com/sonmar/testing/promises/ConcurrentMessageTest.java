@@ -2,6 +2,7 @@ package com.sonmar.testing.promises;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.testing.SqlClient;
@@ -143,7 +144,7 @@ class ConcurrentMessageTest extends TwoSessionFixture {
 
     /** These blocks have read a state without the write, so the write cannot precede them. */
     @ParameterizedTest
-    @ValueSource(strings = {"TABLE target; DROP TABLE target"})
+    @ValueSource(strings = {"TABLE target; DROP TABLE target", "DROP TABLE target; TABLE source"})
     void dropThatCannotFollowAConcurrentWriteFails(String block) throws SQLException {
         createAppendOnlyTables();
         first.execute("BEGIN;" + block);
@@ -173,10 +174,21 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         String block = "BEGIN; INSERT INTO first_copy VALUES (1);" + read;
         first.execute(block);
         second.execute("INSERT INTO first_copy VALUES (2)");
-        first.assertFails("40001", "COMMIT");
+        assertThatThrownBy(() -> first.execute("COMMIT"))
+                .hasFieldOrPropertyWithValue("SQLState", "40001")
+                .hasMessageContaining("_offset");
 
         first.execute(block + "; COMMIT");
         assertRows("(SELECT _offset, id FROM first_copy) offsets", "0:2 1:1");
+    }
+
+    @Test
+    void blockThatOnlyExplainsAReadOfOffsetsCommitsBesideAWrite() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN;" + LOAD + "EXPLAIN SELECT max(_offset) FROM target");
+        second.execute(LIVE_INSERT);
+        first.execute("COMMIT");
+        assertRows("target", "1:10 2:20 9:90");
     }
 
     @Test
