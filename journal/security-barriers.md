@@ -13,7 +13,7 @@ rows through three rewrites: a [derived aggregation](bugs/policy-with-now-reveal
 
 ## Where it is enforced
 
-- `PlanNode.Barrier` is placed by `Barriers`, directly above each filtered scan if the view removes rows nowhere else, and otherwise above the whole view.
+- `PlanNode.Barrier` is placed by `Barriers`, directly above each filtered scan if the view removes rows nowhere else once its filters are below its `UNION ALL`, and otherwise above the whole view.
 - The executor makes its conditions the `RowRestriction` of the pipeline's source. They are not steps, so a rewrite of the steps keeps them.
   `PrunedPipeline`, which creates every fragment, puts them first.
 - A marker conjunct ends them in the fragment. It is a part of the keys of views and cubes, and folds to true before any row is read.

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** {@code generate_series} of non-null arguments. Its rows are generated as they are read. */
+/** {@code generate_series} of non-null arguments, of which a fourth replaces the session's time zone. Its rows are generated as they are read. */
 final class Series {
     private final DataType type;
     private final Object start;
@@ -49,7 +49,12 @@ final class Series {
         if (step.object() instanceof Interval interval) {
             direction = Integer.signum(interval.compareTo(new Interval(0, 0, 0)));
             stepLength = (double) interval.getTotalDays() * Interval.MICROS_PER_DAY + interval.getMicrosOfDay();
-            successor = createIntervalAdder(step, context)::apply;
+            successor = createIntervalAdder(
+                    step,
+                    arguments.size() > 3
+                            ? context.withTimeZone(
+                                    String.valueOf(arguments.get(3).object()))
+                            : context)::apply;
         } else {
             BigDecimal increment = toDecimal(step);
             direction = increment.signum();

@@ -29,10 +29,21 @@ public record WindowCall(AggregateCall function, Unit unit, Bound start, Bound e
         TIES
     }
 
-    /** {@code offset} is present for PRECEDING and FOLLOWING, and reads no column. */
-    public record Bound(BoundKind kind, @Nullable Expression offset) {
+    /** {@code offset} is present for PRECEDING and FOLLOWING, and reads no column. It is added in {@code timeZone}, or else in the session's. */
+    public record Bound(
+            BoundKind kind,
+            @Nullable Expression offset,
+            @Nullable String timeZone) {
+        public Bound(BoundKind kind, @Nullable Expression offset) {
+            this(kind, offset, null);
+        }
+
+        Bound withTimeZone(String newTimeZone) {
+            return offset == null ? this : new Bound(kind, offset, newTimeZone);
+        }
+
         Bound rewriteOffset(UnaryOperator<Expression> rewriter) {
-            return offset == null ? this : new Bound(kind, rewriter.apply(offset));
+            return offset == null ? this : new Bound(kind, rewriter.apply(offset), timeZone);
         }
     }
 
@@ -44,6 +55,10 @@ public record WindowCall(AggregateCall function, Unit unit, Bound start, Bound e
                 new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
                 new Bound(BoundKind.CURRENT_ROW, null),
                 Exclusion.NO_OTHERS);
+    }
+
+    public WindowCall withTimeZone(String timeZone) {
+        return new WindowCall(function, unit, start.withTimeZone(timeZone), end.withTimeZone(timeZone), exclusion);
     }
 
     public WindowCall rewriteExpressions(UnaryOperator<Expression> rewriter) {

@@ -76,7 +76,7 @@ final class Frames {
         }
         Value offset = bound.offset() == null ? Value.ofBigint(0) : evaluateOffset(bound.offset());
         if (unit == Unit.RANGE && bound.offset() != null) {
-            return searchKeys(bound.kind(), offset, endShift);
+            return searchKeys(bound, offset, endShift);
         }
         long count = Math.min((Long) Objects.requireNonNull(offset.object()), Integer.MAX_VALUE);
         long distance = (bound.kind() == BoundKind.PRECEDING ? -count : count) + endShift;
@@ -86,16 +86,17 @@ final class Frames {
     }
 
     /** A NULL key has a NULL limit, which compares equal to exactly its peers. */
-    private IntUnaryOperator searchKeys(BoundKind kind, Value offset, int endShift) {
+    private IntUnaryOperator searchKeys(Bound bound, Value offset, int endShift) {
         SortKey order = window.order().getFirst();
         Expression key = Plans.getColumns(window.input()).get(order.column());
-        String operator = (kind == BoundKind.FOLLOWING) == order.descending() ? "-" : "+";
+        String operator = (bound.kind() == BoundKind.FOLLOWING) == order.descending() ? "-" : "+";
         boolean canOverflow = key.type().kind() == TypeKind.BIGINT
                 || (offset.object() instanceof Long distance && distance > Long.MAX_VALUE / 2);
         Expression operand = canOverflow ? Expressions.cast(key, DataType.NUMERIC) : key;
         Expression limit = FunctionResolver.createCall(operator, List.of(operand, new Expression.Constant(offset)));
         Batch operands = new Projection(
-                        Expressions.getChildren(FunctionResolver.createCall("<", List.of(key, limit))), context)
+                        Expressions.getChildren(FunctionResolver.createCall("<", List.of(key, limit))),
+                        bound.timeZone() instanceof String timeZone ? context.withTimeZone(timeZone) : context)
                 .evaluate(rows);
         RowComparator comparator = RowComparator.create(
                 Batch.of(operands.getColumn(0)), Batch.of(operands.getColumn(1)), List.of(order.withColumn(0)));

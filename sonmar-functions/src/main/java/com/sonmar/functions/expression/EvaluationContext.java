@@ -21,6 +21,10 @@ public record EvaluationContext(long nowMicros, String timeZone, String cutToken
         return index < 0 ? cutToken : cutToken.substring(0, index);
     }
 
+    public EvaluationContext withTimeZone(String newTimeZone) {
+        return new EvaluationContext(nowMicros, newTimeZone, cutToken);
+    }
+
     public boolean hasCut() {
         return nowMicros != NO_TIMESTAMP;
     }

@@ -75,13 +75,19 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         Set<Integer> columnIds =
                 canUseSchema(view.id(), rights, definitions) ? rights.findReadableColumns(view.id()) : Set.of();
         boolean needsCurrentTime = hasToken && !canReadSources(view);
+        boolean isBarrier = access.options().contains(AccessOption.SECURITY_BARRIER);
         if (columnIds != null && columnIds.isEmpty()) {
-            return new ReadAccess(
-                    null, null, false, readerId, false, needsCurrentTime && readerId != ReadAccess.CURRENT_USER_ID);
+            return readerId == ReadAccess.CURRENT_USER_ID
+                    ? ReadAccess.UNRESTRICTED
+                    : new ReadAccess(null, null, false, readerId, isBarrier, needsCurrentTime);
         }
-        boolean isBarrier =
-                access.options().contains(AccessOption.SECURITY_BARRIER) && !permissions.hasRightsOf(access.ownerId());
-        return new ReadAccess(columnIds, null, false, access.ownerId(), isBarrier, needsCurrentTime);
+        return new ReadAccess(
+                columnIds,
+                null,
+                false,
+                access.ownerId(),
+                isBarrier && !permissions.hasRightsOf(access.ownerId()),
+                needsCurrentTime);
     }
 
     /** Returns whether the current user may read all that {@code view} does, so that the view hides nothing from it. */

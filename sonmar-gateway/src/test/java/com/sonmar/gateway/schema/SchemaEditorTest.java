@@ -19,6 +19,7 @@ import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.sql.Policies;
+import com.sonmar.sql.binder.StatementBinder;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaEditorTest {
     private final CatalogDraft draft = new CatalogDraft(Catalog.EMPTY, new SystemTables());
@@ -98,6 +100,32 @@ class SchemaEditorTest {
         replaceView("SELECT 2 AS n");
 
         assertThatThrownBy(() -> replaceView("SELECT 3 AS n FROM v79")).hasMessageContaining("would depend on itself");
+    }
+
+    @Test
+    @ExpectedToFail(value = "release 0.4.0 stored no value of current_user", withExceptions = AssertionError.class)
+    void materializedViewOfAnEarlierReleaseDependsOnNoSession() {
+        SchemaEditor editor = new SchemaEditor(draft, List::of, _ -> {});
+        List<Column> columns = List.of(new Column(1, "t", DataType.TIMESTAMPTZ, false));
+        editor.createTable(new TableDefinition(1, "events", columns, List.of(), 1, List.of(), 0), false, Map.of());
+        String sql = "SELECT %s AS reader, count(*) FROM events";
+        editor.applyCommand(new SchemaCommand.CreateMaterializedView(
+                new SchemaCommand.CreateView("totals", false, List.of(), sql.formatted("text 'ann'"), "UTC"), false));
+        View view = draft.getCatalog().findView("totals").orElseThrow();
+        View stored = new View(
+                view.id(),
+                view.name(),
+                sql.formatted("current_user"),
+                view.columns(),
+                view.sources(),
+                view.timeZone(),
+                view.summary());
+        draft.applyEdit(CatalogEdit.forObject(stored));
+
+        assertThat(StatementBinder.bindView(stored, draft.getLookup(), true)
+                        .parameters()
+                        .sessionValues())
+                .isEmpty();
     }
 
     private TableDefinition createTable(long id, String name) {

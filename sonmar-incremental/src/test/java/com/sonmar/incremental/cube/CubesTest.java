@@ -41,8 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads windows of whole slices, so that a cube alone gives the answer. */
 class CubesTest {
@@ -178,10 +176,9 @@ class CubesTest {
     }
 
     /** The conditions before the marker are a policy, which hides the rows of store 0, on which each other condition fails. */
-    @ParameterizedTest
-    @ValueSource(strings = {"100 / store > 0", "\"end of row restriction\"(100 / store)"})
-    void liftsNoPolicyAboveAnExpression(String condition) {
-        Fragment fragment = tables.planView("SELECT count(*)" + WINDOW + "1 AND " + condition, NOW)
+    @Test
+    void liftsNoPolicyAboveAnExpression() {
+        Fragment fragment = tables.planView("SELECT count(*)" + WINDOW + "1 AND 100 / store > 0", NOW)
                 .getFragment();
         Stage.Filter filter = (Stage.Filter) fragment.stages().getFirst();
         List<Expression> conjuncts = Expressions.splitConjuncts(filter.predicate());

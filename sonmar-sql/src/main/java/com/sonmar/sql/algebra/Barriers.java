@@ -6,8 +6,10 @@ import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.PredicatePushdown;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +21,29 @@ final class Barriers {
 
     /** Only barriers directly above scans leave a panel incremental, so they are used if they hide all that {@code plan} does. */
     static PlanNode protectRows(PlanNode plan) {
-        return removesRowsOnlyAtScans(plan) ? protectScans(plan) : new PlanNode.Barrier(plan, List.of());
+        if (removesRowsOnlyAtScans(plan)) {
+            return protectScans(plan);
+        }
+        PlanNode pushed = isFilteredUnion(plan) ? PredicatePushdown.pushPredicates(plan) : plan;
+        return removesRowsOnlyAtScans(pushed) ? protectScans(pushed) : new PlanNode.Barrier(plan, List.of());
+    }
+
+    /** Returns whether {@code plan} only filters, computes and concatenates scans, with expressions that may move before the plan is complete. */
+    private static boolean isFilteredUnion(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan _ -> true;
+            case PlanNode.Filter _, PlanNode.Project _, PlanNode.UnionAll _, PlanNode.Barrier _ ->
+                Plans.getExpressions(plan).stream()
+                                .noneMatch(expression -> Expressions.anyMatch(expression, Barriers::isImmovable))
+                        && Plans.getInputs(plan).stream().allMatch(Barriers::isFilteredUnion);
+            default -> false;
+        };
+    }
+
+    private static boolean isImmovable(Expression node) {
+        return node instanceof Expression.Volatile
+                || DeniedColumns.isMarker(node)
+                || FunctionResolver.isVolatileCall(node);
     }
 
     /** An operator that is not listed here counts as one that removes rows. */

@@ -87,6 +87,11 @@ public final class Relation {
         return new Relation(Plans.rewriteExpressions(plan, rewriter), operatorCount, depth);
     }
 
+    /** {@code rewriter} must keep the operators' number and output types. */
+    public Relation rewritePlan(UnaryOperator<PlanNode> rewriter) {
+        return new Relation(rewriter.apply(plan), operatorCount, depth);
+    }
+
     public Relation filter(Expression predicate) {
         return predicate.equals(Expressions.TRUE)
                 ? this

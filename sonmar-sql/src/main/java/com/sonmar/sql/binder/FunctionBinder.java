@@ -84,7 +84,7 @@ final class FunctionBinder {
     }
 
     private Expression bindScalarCall(FunctionCall call) {
-        String name = call.name();
+        String name = context.getSqlFunctions().resolveName(call.name());
         List<Expression> arguments = binder.bindAll(call.arguments());
         ParameterTable parameters = context.getParameters();
         DataType castType = arguments.size() == 1 ? CAST_FUNCTIONS.get(name) : null;

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Inlines the functions of {@code functions.sql} into one statement. */
 final class SqlFunctions {
+    private static final String INTERNAL_PREFIX = "internal.";
     private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDefinitions();
 
     private final BindContext context;
@@ -61,6 +62,13 @@ final class SqlFunctions {
 
     boolean isInBody() {
         return currentArguments != null;
+    }
+
+    /** Only a function's body can call an internal function: {@code internal.raise_error} denotes "raise error". */
+    String resolveName(String name) {
+        return isInBody() && name.startsWith(INTERNAL_PREFIX)
+                ? name.substring(INTERNAL_PREFIX.length()).replace('_', ' ')
+                : name;
     }
 
     Expression inlineCall(String name, List<Expression> arguments) {

@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.scalar.ZonedCalls;
 import com.sonmar.sql.algebra.DeniedColumns;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.statement.ReadAccess;
@@ -29,9 +30,23 @@ record ViewTimeRewriter(BindContext context) {
     }
 
     private Expression replaceCutValue(Expression node) {
-        return !Expressions.anyMatch(node, ViewTimeRewriter::variesByRow) && Environment.dependsOnCut(node)
-                ? PolicyBinder.createParameter(context, node, ReadAccess.CURRENT_USER_ID)
+        if (!Expressions.anyMatch(node, ViewTimeRewriter::variesByRow)) {
+            return Environment.dependsOnCut(node)
+                    ? PolicyBinder.createParameter(context, node, ReadAccess.CURRENT_USER_ID)
+                    : node;
+        }
+        return readsCutDirectly(node)
+                ? ZonedCalls.createCallAtTime(node, replaceCutValue(FunctionResolver.createCall("now", List.of())))
                 : node;
+    }
+
+    /** Returns whether {@code node} depends on the cut even if its operands do not, as a cast of a text that may be 'now' does. */
+    private static boolean readsCutDirectly(Expression node) {
+        if (!(node instanceof Expression.Cast || node instanceof Expression.Call) || variesByRow(node)) {
+            return false;
+        }
+        List<Expression> columns = Relation.referenceColumns(Coercions.getTypes(Expressions.getChildren(node)));
+        return Environment.dependsOnCut(Expressions.withChildren(node, columns));
     }
 
     private static boolean variesByRow(Expression node) {

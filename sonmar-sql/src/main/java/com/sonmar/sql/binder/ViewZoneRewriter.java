@@ -4,6 +4,8 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -34,8 +36,42 @@ record ViewZoneRewriter(String timeZone) {
     private static final Pattern OFFSET_TEMPLATE = Pattern.compile("TZ|OF", Pattern.CASE_INSENSITIVE);
 
     Relation rewriteRelation(Relation rows) {
-        return rows.rewriteExpressions(expression ->
-                Expressions.rewrite(Expressions.rewrite(expression, ViewTimeRewriter::expandAge), this::rewriteNode));
+        return rows.rewriteExpressions(expression -> Expressions.rewrite(
+                        Expressions.rewrite(expression, ViewTimeRewriter::expandAge), this::rewriteNode))
+                .rewritePlan(this::rewriteOperators);
+    }
+
+    /** Window frames and series add intervals outside any expression. */
+    private PlanNode rewriteOperators(PlanNode plan) {
+        PlanNode rewritten = Plans.rewriteInputs(plan, this::rewriteOperators);
+        return switch (rewritten) {
+            case PlanNode.Window window ->
+                new PlanNode.Window(
+                        window.input(),
+                        window.partitionColumns(),
+                        window.order(),
+                        window.calls().stream()
+                                .map(call -> call.withTimeZone(timeZone))
+                                .toList());
+            case PlanNode.Expansion expansion ->
+                new PlanNode.Expansion(
+                        expansion.input(),
+                        expansion.functions().stream().map(this::rewriteSeries).toList());
+            case PlanNode.TableFunction function -> rewriteSeries(function);
+            default -> rewritten;
+        };
+    }
+
+    private PlanNode.TableFunction rewriteSeries(PlanNode.TableFunction function) {
+        if (!function.function().equals("generate_series")
+                || !isInstant(function.types().getFirst())) {
+            return function;
+        }
+        Stream<Expression> zone = Stream.of(new Constant(Value.ofText(timeZone)));
+        return new PlanNode.TableFunction(
+                function.function(),
+                Stream.concat(function.arguments().stream(), zone).toList(),
+                function.types());
     }
 
     private Expression rewriteNode(Expression node) {

@@ -374,6 +374,10 @@ final class OperandParser {
     }
 
     private ExpressionNode parseCall(int offset, String name) {
+        // A name with a space denotes an internal function, which trusts its arguments.
+        if (name.contains(" ")) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, offset, "function \"%s\" does not exist", name);
+        }
         tokens.expect("(");
         tokens.refuse("variadic", "VARIADIC");
         if (name.equals("make_interval") && !tokens.isAt(")")) {

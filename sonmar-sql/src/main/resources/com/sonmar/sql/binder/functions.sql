@@ -23,7 +23,7 @@ overlaps($1::timestamptz, $2::timestamptz, $3::timestamptz, $4::interval) RETURN
 overlaps($1::timestamptz, $2::interval, $3::timestamptz, $4::interval) RETURN overlaps($1, $1 + $2, $3, $3 + $4);
 
 -- The nonce keeps apart the statements that share a cut. The overlays set the version and the variant.
-gen_random_uuid() RETURN overlay(overlay(md5(concat_ws(' ', "write nonce"(), random(), random(), random()))
+gen_random_uuid() RETURN overlay(overlay(md5(concat_ws(' ', internal.write_nonce(), random(), random(), random()))
     PLACING '4' FROM 13) PLACING 'a' FROM 17)::uuid;
 
 -- The fields of a row of information_schema._pg_expandarray.
@@ -32,10 +32,10 @@ expanded_element.n($1::integer[]) RETURN $1[2];
 
 -- The columns of jsonb_to_record and its relatives.
 json_record.text($1::json, $2::text) RETURN CASE WHEN json_typeof($1) = 'object' THEN $1 ->> $2
-    ELSE "deferred error"('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || json_typeof($1) || ' to a record') END;
+    ELSE internal.deferred_error('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || json_typeof($1) || ' to a record') END;
 json_record.member($1::json, $2::text) RETURN CASE WHEN json_record.text($1, $2) IS NOT NULL THEN $1 -> $2 END;
 json_record.text($1::jsonb, $2::text) RETURN CASE WHEN jsonb_typeof($1) = 'object' THEN $1 ->> $2
-    ELSE "deferred error"('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || jsonb_typeof($1) || ' to a record') END;
+    ELSE internal.deferred_error('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || jsonb_typeof($1) || ' to a record') END;
 json_record.member($1::jsonb, $2::text) RETURN CASE WHEN json_record.text($1, $2) IS NOT NULL THEN $1 -> $2 END;
 
 -- Object names
@@ -45,13 +45,13 @@ to_regrole($1::text) RETURN lookup(array_to_string(parse_ident($1), E'\n'), 'ROL
 to_regtype($1::text) RETURN
     lookup(regexp_replace(lower(btrim($1)), '^pg_catalog\.|"| *\([0-9, ]+\)', '', 'g'), 'TYPE_OIDS')::oid::regtype;
 regclassin($1::text) RETURN coalesce(substring($1, '^\d+$'), to_regclass($1)::oid::text,
-    "raise error"('UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist'))::oid::regclass;
+    internal.raise_error('UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist'))::oid::regclass;
 regnamespacein($1::text) RETURN coalesce(substring($1, '^\d+$'), to_regnamespace($1)::oid::text,
-    "raise error"('INVALID_SCHEMA_NAME', 'schema "' || $1 || '" does not exist'))::oid::regnamespace;
+    internal.raise_error('INVALID_SCHEMA_NAME', 'schema "' || $1 || '" does not exist'))::oid::regnamespace;
 regrolein($1::text) RETURN coalesce(substring($1, '^\d+$'), to_regrole($1)::oid::text,
-    "raise error"('UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist'))::oid::regrole;
+    internal.raise_error('UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist'))::oid::regrole;
 regtypein($1::text) RETURN coalesce(substring($1, '^\d+$'), to_regtype($1)::oid::text,
-    "raise error"('UNDEFINED_OBJECT', 'type "' || $1 || '" does not exist'))::oid::regtype;
+    internal.raise_error('UNDEFINED_OBJECT', 'type "' || $1 || '" does not exist'))::oid::regtype;
 regproc($1::text) RETURN replace($1, 'pg_catalog.', '');
 regproc($1::oid) RETURN regexp_replace($1::text, '^0$', '-');
 regclassout($1::oid) RETURN coalesce(lookup($1::text, 'RELATION_NAMES'), regexp_replace($1::text, '^0$', '-'));
@@ -145,11 +145,11 @@ current_schemas($1::boolean) RETURN CASE WHEN $1 AND NOT 'pg_catalog' = ANY (str
     WHEN $1 IS NOT NULL THEN string_to_array(lookup('names', 'SEARCH_PATH'), E'\n') END;
 current_setting($1::text) RETURN current_setting($1, false);
 current_setting($1::text, $2::boolean) RETURN coalesce(lookup(lower($1), 'SETTINGS'),
-    CASE WHEN NOT $2 THEN "raise error"('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"') END);
+    CASE WHEN NOT $2 THEN internal.raise_error('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"') END);
 pg_client_encoding() RETURN current_setting('client_encoding');
 getdatabaseencoding() RETURN 'UTF8'::text;
 pg_encoding_to_char($1::integer) RETURN CASE $1 WHEN 0 THEN 'SQL_ASCII' WHEN 6 THEN 'UTF8'
-    ELSE "raise error"('FEATURE_NOT_SUPPORTED', 'encoding ' || $1 || ' is not supported') END;
+    ELSE internal.raise_error('FEATURE_NOT_SUPPORTED', 'encoding ' || $1 || ' is not supported') END;
 -- A session holds no advisory locks.
 pg_advisory_unlock_all() RETURN ''::text;
 pg_is_in_recovery() RETURN false;

@@ -543,6 +543,7 @@ class AccessControlTest {
                 "SELECT n FROM embargoed WHERE at <= now()",
                 "SELECT n FROM embargoed WHERE at <= now() AND at::text::date <= 'today' AND age(at) > '-1 day' AND random() < 2",
                 "SELECT n FROM embargoed e WHERE EXISTS (SELECT WHERE e.at::timestamp <= localtimestamp)",
+                "SELECT n FROM embargoed WHERE at <= (CASE WHEN n > 0 THEN 'now' END)::timestamptz",
                 "SELECT n FROM embargoed GROUP BY n HAVING max(at) <= 'now'"
             })
     void hidesTheRowsOfAViewByTheCurrentTime(String query) throws Exception {
@@ -561,7 +562,6 @@ class AccessControlTest {
                 reader.execute("SET sonmar.cut = '" + token + "'");
                 assertThat(reader.queryRows("TABLE press.published")).containsExactly(List.of("1"));
                 assertThat(reader.queryRows("TABLE press.listed")).containsExactly(List.of("1"));
-
                 admin.execute("GRANT SELECT ON embargoed TO reader");
                 assertThat(reader.queryRows("TABLE press.listed")).isEmpty();
             } finally {

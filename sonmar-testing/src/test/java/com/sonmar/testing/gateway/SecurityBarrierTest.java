@@ -100,11 +100,54 @@ class SecurityBarrierTest {
             grouped | SELECT $columns FROM recent_# GROUP BY $columns HAVING max(copies) > 0
             ranked | SELECT DISTINCT ON (id) $columns FROM recent_# ORDER BY id, copies DESC
             united | SELECT $columns FROM recent_# WHERE copies = 1 UNION ALL SELECT $columns FROM recent_# WHERE copies = 2
+            merged | SELECT $columns FROM (TABLE recent_# UNION ALL TABLE recent_#) u WHERE tenant = 'north'
             """)
     void barrierViewHidesRowsFromEveryQuery(String name, String query) throws SQLException {
         executeForPair("CREATE VIEW %s_# WITH (security_barrier) AS %s; GRANT SELECT ON %1$s_# TO viewer"
                 .formatted(name, query.replace("$columns", COLUMNS)));
         compareQueries("viewer", name + "_#", 1);
+    }
+
+    @Test
+    void barrierViewOverAUnionIsNotComputedWhole() throws SQLException {
+        admin.execute("""
+                CREATE VIEW doubled WITH (security_barrier) AS
+                    SELECT * FROM (TABLE recent_toxic UNION ALL TABLE recent_toxic) u WHERE tenant = 'north';
+                CREATE VIEW distributed WITH (security_barrier) AS
+                    SELECT * FROM recent_toxic WHERE tenant = 'north' UNION ALL SELECT * FROM recent_toxic WHERE tenant = 'north';
+                GRANT SELECT ON doubled, distributed TO viewer""");
+        try (SqlClient reader = openClient("viewer")) {
+            reader.execute("SET sonmar.cache = off; SET sonmar.cut = '"
+                    + admin.queryValue("SELECT sonmar.current_cut()") + "'");
+            assertThat(reader.queryRows("EXPLAIN SELECT body FROM doubled WHERE id = 77"))
+                    .isEqualTo(reader.queryRows("EXPLAIN SELECT body FROM distributed WHERE id = 77"));
+        }
+    }
+
+    @Test
+    void barrierViewHidesRowsBelowAViewWhoseOwnerHasNoGrantOnIt() throws SQLException {
+        admin.execute("""
+                CREATE USER author; GRANT CREATE ON SCHEMA public TO author;
+                CREATE TABLE documents AS SELECT 1 AS id, '1' AS body UNION ALL SELECT -1, 'secret'; GRANT SELECT ON documents TO author;
+                CREATE VIEW published WITH (security_barrier) AS SELECT * FROM documents WHERE id IN (TABLE numbers)""");
+        try (SqlClient author = openClient("author");
+                SqlClient reader = openClient("viewer")) {
+            author.execute("CREATE VIEW report AS TABLE published; GRANT SELECT ON report TO viewer");
+            assertThat(reader.queryValue("SELECT id FROM report WHERE body::int > 0"))
+                    .isEqualTo("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"zoned call\"('UTC'::text, 'abs'::text, NULL::int, 5000000000)",
+                "* FROM pg_catalog.\"zoned call\"('UTC'::text, 'abs'::text, NULL::int, 5000000000)",
+                "\"end of row restriction\"(1)",
+                "internal.raise_error('UNDEFINED_TABLE', 'text')"
+            })
+    void queryCannotCallAnInternalFunction(String selectList) {
+        admin.assertFails("42883", "SELECT " + selectList);
     }
 
     /** Whoever can create a barrier view chooses its condition, which is thus no more trusted than a query's. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A materialized view is answered from its summary, and equals a scan at the same cut. Queries demand no summary here. */
 class MaterializedViewTest {
@@ -111,6 +112,46 @@ class MaterializedViewTest {
 
         assertThat(client.queryRows("TABLE daily")).isEqualTo(expectedRows);
         assertThat(client.queryRows("EXPLAIN TABLE daily").toString()).contains("Summaries: ");
+    }
+
+    /** November 1 has 25 hours in New York. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(count(*)) OVER (ORDER BY date_trunc('day', t) RANGE interval '1 day' PRECEDING)",
+                "extract(epoch FROM generate_series(date_trunc('day', t), date_trunc('day', t) + interval '1 day', interval '1 day'))"
+            })
+    void framesAndSeriesAddDaysInTheCreatorsTimeZone(String value) throws SQLException {
+        String query = "SELECT count(*), " + value + " AS value FROM sales GROUP BY date_trunc('day', t)";
+        client.execute("""
+                SET TimeZone = 'America/New_York'; CREATE TABLE sales (t timestamptz NOT NULL) WITH (time_column = 't');
+                INSERT INTO sales VALUES ('2026-11-01 12:00'), ('2026-11-02 12:00')""");
+        try {
+            client.execute("CREATE MATERIALIZED VIEW rolling AS " + query);
+            List<List<String>> expectedRows = client.queryRows(query);
+
+            client.execute("SET TimeZone = 'UTC'");
+
+            assertThat(client.queryRows("TABLE rolling")).containsExactlyInAnyOrderElementsOf(expectedRows);
+        } finally {
+            client.execute("DROP TABLE sales CASCADE");
+        }
+    }
+
+    /** A column's default should be as independent of the session as a view is. */
+    @Test
+    @ExpectedToFail(value = "a default stores no relation IDs", withExceptions = AssertionError.class)
+    void resolvesTheRegclassLiteralOfADefaultInItsCreatorsSearchPath() throws SQLException {
+        client.execute("""
+                CREATE SCHEMA east; CREATE SCHEMA west; CREATE TABLE east.origin (n int); CREATE TABLE west.origin (n int);
+                SET search_path = east; CREATE TABLE copies (n int, origin_id bigint DEFAULT 'origin'::regclass::oid::bigint)""");
+        try {
+            client.execute("SET search_path = west; INSERT INTO east.copies (n) VALUES (1)");
+            assertThat(client.queryValue("SELECT origin_id FROM east.copies"))
+                    .isEqualTo(client.queryValue("SELECT 'east.origin'::regclass::oid"));
+        } finally {
+            client.execute("DROP SCHEMA east CASCADE; DROP SCHEMA west CASCADE");
+        }
     }
 
     @Test
