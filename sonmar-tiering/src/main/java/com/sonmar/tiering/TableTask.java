@@ -28,20 +28,17 @@ import com.sonmar.metadata.TaskLease;
 import com.sonmar.tiering.summary.SummaryLimits;
 import com.sonmar.tiering.summary.SummaryMaintainer;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -87,7 +84,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Counter tieredRows;
     private final Counter compactedFiles;
-    private @Nullable Gauge lag;
+    private final TieringLag lag;
 
     private int remainingSharedRoundCount;
     private boolean isIdle = true;
@@ -106,11 +103,6 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     private volatile long retentionDueNanos = System.nanoTime();
 
-    /** The archive has every write that was acknowledged before this time; null until the snapshot is read. */
-    private final AtomicReference<@Nullable Instant> coveredTime = new AtomicReference<>();
-
-    private final CutTimes cutTimes = new CutTimes();
-    private final Instant startTime = Instant.now();
     /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
     private volatile long sweepDueNanos = System.nanoTime();
 
@@ -156,28 +148,13 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                                 writeLock, () -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty())));
 
         purger = new ErasurePurger(context, this, summaries, compactor, collector, this::tryCommit);
+        lag = new TieringLag(context.meterRegistry(), tableId);
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
     }
 
-    /** Registers the lag under {@code tableName}, unless it is registered. */
-    synchronized void registerLag(String tableName) {
-        if (lag == null && !executor.isShutdown()) {
-            lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
-                    .description("Age of the newest cut that the archive covers")
-                    .baseUnit("seconds")
-                    .tag("table", tableName)
-                    .tag("table_id", Long.toString(tableId))
-                    .register(context.meterRegistry());
-        }
-    }
-
-    /** Removes the lag unless it is registered under {@code tableName}. */
-    synchronized void removeOtherLag(@Nullable String tableName) {
-        if (lag != null && !Objects.equals(lag.getId().getTag("table"), tableName)) {
-            context.meterRegistry().remove(lag);
-            lag = null;
-        }
+    TieringLag getLag() {
+        return lag;
     }
 
     void startJobs() {
@@ -231,7 +208,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     public void close() {
         executor.shutdownNow();
         lease.close();
-        removeOtherLag(null);
+        lag.close();
     }
 
     private boolean runProcedure(MaintenanceRequest request) {
@@ -266,18 +243,6 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         }
     }
 
-    private double getLagSeconds() {
-        return Math.max(0, getLag().toMillis()) / 1e3;
-    }
-
-    private Duration getLag() {
-        return Duration.between(Objects.requireNonNullElse(coveredTime.get(), startTime), Instant.now());
-    }
-
-    private void raiseCoveredTime(Instant time) {
-        coveredTime.updateAndGet(earlier -> earlier == null ? time : Comparators.max(earlier, time));
-    }
-
     /** Continues the lag of the previous lease. */
     private void restoreCoveredTime() {
         try {
@@ -286,7 +251,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             table.findIdleGroup(catalog.getIdleGroups())
                     .map(group -> Instant.ofEpochMilli(group.timestampMillis()))
                     .or(() -> context.archive().loadSnapshot(table).findCoveredTime())
-                    .ifPresent(time -> coveredTime.compareAndSet(null, time));
+                    .ifPresent(lag::raiseCoveredTime);
         } catch (SonmarException e) {
             LOGGER.warn("The tiering lag of table {} restarts from 0: {}", tableId, e.getMessage());
         }
@@ -297,7 +262,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         boolean wasIdle = isIdle;
         isIdle = idleTime.isPresent();
         if (idleTime.isPresent()) {
-            coveredTime.set(idleTime.get());
+            lag.raiseCoveredTime(idleTime.get());
         } else if (wasIdle) {
             tierAfterIdleness();
         } else {
@@ -326,7 +291,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private RoundTarget readFreshTarget() {
         Instant time = Instant.now();
         CutRound round = Futures.getResult(context.log().runCutRound());
-        cutTimes.addCut(round.positions(), time);
+        lag.addCut(round.positions(), time);
         return new RoundTarget(new CutPositions(round.positions(), round.barrierVersion()), time);
     }
 
@@ -368,7 +333,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             return runRounds(readFreshTarget());
         }
         if (result == RoundResult.CAUGHT_UP) {
-            cutTimes.findTime(target.cut().positions()).ifPresent(this::raiseCoveredTime);
+            lag.findTime(target.cut().positions()).ifPresent(lag::raiseCoveredTime);
         }
         return result;
     }
@@ -414,11 +379,11 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
             change = change.withCoveredContent(contentId);
         }
         context.metadata().raiseMinPositions(change.end().positions());
-        Optional<Instant> endTime = cutTimes.findTime(positions);
+        Optional<Instant> endTime = lag.findTime(positions);
         if (tryCommit(head, endTime.map(change::withCoveredTime).orElse(change)).isEmpty()) {
             return RoundResult.BEHIND;
         }
-        endTime.ifPresent(this::raiseCoveredTime);
+        endTime.ifPresent(lag::raiseCoveredTime);
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
@@ -440,7 +405,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         Duration maxPeriod = interval.dividedBy(2);
         return Comparators.max(
                 Duration.ZERO,
-                Comparators.min(maxPeriod, interval.plus(maxPeriod).minus(getLag())));
+                Comparators.min(maxPeriod, interval.plus(maxPeriod).minus(lag.getDuration())));
     }
 
     /** Returns nothing if the table has changed in a way that forbids {@code change}; the caller starts over from the new head. */

@@ -245,7 +245,8 @@ public final class TieringNode implements RoleService {
                 task.close();
             } else {
                 // Two tables may have exchanged their names, so all old ones go before any new one is registered.
-                task.removeOtherLag(catalog.getTable(tableId).definition().name());
+                task.getLag()
+                        .removeOtherGauge(catalog.getTable(tableId).definition().name());
             }
         });
         if (catalog.getVersion() == 0 || context.storeVerifier().isMarkerMissing()) {
@@ -265,7 +266,7 @@ public final class TieringNode implements RoleService {
                         });
             }
             if (tasks.get(table.id()) instanceof TableTask task) {
-                task.registerLag(table.name());
+                task.getLag().registerGauge(table.name());
             }
         }
         for (CatalogObject.View view : catalog.getViews()) {
