@@ -44,9 +44,9 @@ final class RowAssembler {
     private static final byte[] DELETE_OPERATION = "delete".getBytes(StandardCharsets.UTF_8);
     private static final byte[] UPDATE_OPERATION = "update".getBytes(StandardCharsets.UTF_8);
 
-    /** An abbreviation after the time, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
+    /** Any word but a month or a weekday, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
     private static final Pattern PREFIXED_OFFSET =
-            Pattern.compile("(?i):\\d\\d[\\d.]*+\\s*+(?:[ap]m\\s++)?+[a-z]++[+-][0:]*+[1-9]");
+            Pattern.compile("(?i)(?<![a-z]|etc/)(?!(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+-)[a-z]++[+-][0:]*+[1-9]");
 
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;

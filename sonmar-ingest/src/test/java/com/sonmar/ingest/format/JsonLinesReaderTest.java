@@ -40,6 +40,10 @@ class JsonLinesReaderTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"at": "2024-03-04 10:00:00 GMT+01:00"}     | write only the offset
             {"at": "2024-03-04 10:00:00.5 pm utc-1"}    | write only the offset
+            {"at": "Mar 4 10:00:00 2024 GMT+01:00"}     | write only the offset
+            {"at": "2024-03-04 10:00:00, GMT+01:00"}    | write only the offset
+            {"at": "20240304T100000 GMT+01:00"}         | write only the offset
+            {"at": "2024-Mar-04 GMT-01:00"}             | write only the offset
             {"times": ["2024-03-04 10:00 UTC+00:30"]}   | write only the offset
             {"tags": ["a", "\\ud83d"]}                  | unpaired Unicode surrogate
             """)
