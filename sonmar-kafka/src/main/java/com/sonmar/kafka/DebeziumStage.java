@@ -13,6 +13,7 @@ import com.sonmar.kafka.debezium.apply.GenerationScanner;
 import com.sonmar.kafka.debezium.apply.SnapshotState;
 import com.sonmar.kafka.debezium.apply.SnapshotTracker;
 import com.sonmar.kafka.debezium.apply.TopicKeys;
+import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.kafka.debezium.decode.RowChange;
 import java.time.Duration;
@@ -72,6 +73,10 @@ final class DebeziumStage {
             waitForCommit.run();
             return scanner.readBucketEnds();
         });
+        ColumnHistory.RequiredColumns requiredColumns =
+                readers.options().isChecked() && progress.sourceTable() instanceof TableIdentity identity
+                        ? identity::findRequiredColumnIds
+                        : null;
         return () -> {
             var step = tracker.addChanges(
                     progress.snapshots(), changes.subList(0, records.size()), getPartitionCount(), readBucketEnds);
@@ -82,7 +87,11 @@ final class DebeziumStage {
                     step.state(),
                     progress.columns()
                             .addEvents(
-                                    records, changes, table, readers.options().ignoresUnknownFields()));
+                                    records,
+                                    changes,
+                                    table,
+                                    requiredColumns,
+                                    readers.options().ignoresUnknownFields()));
         };
     }
 

@@ -45,8 +45,8 @@ final class RowAssembler {
     private static final byte[] UPDATE_OPERATION = "update".getBytes(StandardCharsets.UTF_8);
 
     /** Any word but a month or a weekday, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
-    private static final Pattern PREFIXED_OFFSET =
-            Pattern.compile("(?i)(?<![a-z]|etc/)(?!(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+-)[a-z]++[+-][0:]*+[1-9]");
+    private static final Pattern PREFIXED_OFFSET = Pattern.compile(
+            "(?i)(?<![a-z]|etc/)(?!(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+-)[a-z]++[+-][0:]*+[1-9]");
 
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;

@@ -105,6 +105,55 @@ class DebeziumCheckTest extends KafkaFixture {
         assertThat(readStatus("rewritten")).isEqualTo("t needs reload");
     }
 
+    /** The topic's one event precedes {@code ddl}, which precedes the source. */
+    @ParameterizedTest
+    @CsvSource({
+        "defaulted, ADD total bigint DEFAULT 5, true",
+        "early_rename, RENAME amount TO total, true",
+        "nullable, ADD total bigint, false"
+    })
+    void anEventFromBeforeDdlIsRejectedIfItWouldStoreAWrongNull(String name, String ddl, boolean isRejected)
+            throws Exception {
+        assertThat(isEarlierEventRejected(name, ddl)).isEqualTo(isRejected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the catalog and the events have no trace of the former values",
+            withExceptions = AssertionError.class)
+    void aRewriteBetweenTheSnapshotAndTheSourceIsReported() throws Exception {
+        assertThat(isEarlierEventRejected("early_rewrite", "ADD total bigint DEFAULT 1 + random()"))
+                .isTrue();
+    }
+
+    private static boolean isEarlierEventRejected(String name, String ddl) throws Exception {
+        createTables(name, "id bigint PRIMARY KEY, amount bigint");
+        executeUpstream("INSERT INTO %1$s VALUES (1, 10); ALTER TABLE %1$s %2$s".formatted(name, ddl));
+        broker.sendValues(
+                name,
+                0,
+                "{\"op\": \"r\", \"after\": {\"id\": 1, \"amount\": 10}, \"source\": {\"snapshot\": \"last\", \"lsn\": 10}}");
+        createSource(name, ", format = 'debezium', unknown_fields = 'ignore', " + formatCheckOptions(name));
+        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
+        waitUntilTrue("SELECT error LIKE '%[total]%' OR record_count = 1" + task);
+        return queryText("SELECT record_count" + task).equals("0");
+    }
+
+    @Test
+    void theFirstEventOfASourceIsRejectedAfterARename() throws Exception {
+        createTables("late_rename", "id bigint PRIMARY KEY, dropped bigint, total bigint");
+        executeUpstream("ALTER TABLE late_rename DROP dropped");
+        createSource(
+                "late_rename",
+                ", format = 'debezium', unknown_fields = 'ignore', " + formatCheckOptions("late_rename"));
+        executeUpstream("INSERT INTO late_rename VALUES (1, 11); ALTER TABLE late_rename RENAME total TO amount");
+        broker.sendValues(
+                "late_rename", 0, "{\"op\": \"u\", \"after\": {\"id\": 1, \"amount\": 11}, \"source\": {\"lsn\": 10}}");
+        waitUntilTrue("SELECT error LIKE '%[total]%' FROM sonmar.kafka_tasks WHERE source_name = 'late_rename'");
+        cluster.execute("ALTER TABLE late_rename RENAME total TO amount");
+        waitUntilTrue("SELECT max(amount) = 11 FROM late_rename");
+    }
+
     @Test
     void aTopicThatHasLostItsFirstEventsNeedsAnExplicitStart() throws Exception {
         createTables("late", "id bigint PRIMARY KEY, total bigint");

@@ -53,6 +53,36 @@ class DebeziumFidelityTest extends KafkaFixture {
     }
 
     @Test
+    void aColumnMayReplaceAnotherInBothTables() throws Exception {
+        createObjects("swapped");
+        cluster.execute("ALTER KAFKA SOURCE swapped SET (unknown_fields = 'ignore')");
+        cluster.execute("ALTER TABLE swapped ADD COLUMN new_total bigint");
+        addEvent("c", 1, "{'id': 1, 'total': 10, 'new_total': 10}");
+        assertThat(loadRecords()).isEqualTo("null");
+
+        cluster.execute("ALTER TABLE swapped DROP COLUMN total");
+        cluster.execute("ALTER TABLE swapped RENAME new_total TO total");
+        addEvent("u", 2, "{'id': 1, 'total': 11}");
+        assertThat(loadRecords()).isEqualTo("null");
+        assertThat(queryText("SELECT total FROM swapped")).isEqualTo("11");
+    }
+
+    @Test
+    void aColumnThatIsReplacedOnlyInTheCopyDoesNotReceiveTheOtherField() throws Exception {
+        createObjects("redirected");
+        cluster.execute("ALTER KAFKA SOURCE redirected SET (unknown_fields = 'ignore')");
+        cluster.execute("ALTER TABLE redirected ADD COLUMN new_total bigint");
+        addEvent("c", 1, "{'id': 1, 'total': 10, 'new_total': 1000}");
+        assertThat(loadRecords()).isEqualTo("null");
+
+        cluster.execute("ALTER TABLE redirected DROP COLUMN total");
+        cluster.execute("ALTER TABLE redirected RENAME new_total TO total");
+        addEvent("u", 2, "{'id': 1, 'total': 11, 'new_total': 1100}");
+        assertThat(loadRecords()).contains("[total]");
+        assertThat(queryText("SELECT total FROM redirected")).isEqualTo("1000");
+    }
+
+    @Test
     void aColumnForAFieldThatWasIgnoredNeedsAReload() throws Exception {
         createObjects("ignored");
         cluster.execute("ALTER KAFKA SOURCE ignored SET (unknown_fields = 'ignore')");

@@ -1,5 +1,6 @@
 package com.sonmar.kafka.debezium.apply;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -36,31 +37,44 @@ public record ColumnHistory(
     /** The history after a batch, and the reason for each record of it that must not be applied. */
     public record Step(ColumnHistory history, Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals) {}
 
-    /** Throws if {@code table} has another column for a field than the one that has received it. */
+    /** The columns that an event must fill according to the source table's definition. */
+    public interface RequiredColumns {
+        Set<Integer> findRequiredColumnIds(List<String> fields, TableDefinition table, boolean isFirstEvent);
+    }
+
+    /** Throws if {@code table} has a column for a field that has received neither it nor, before a rename, another one. */
     public void checkTable(TableDefinition table) {
         DebeziumEvents events = new DebeziumEvents(table);
         columnIdsByField.forEach((field, id) -> {
-            if (events.findColumn(field) instanceof Column column && column.id() != id) {
+            if (events.findColumn(field) instanceof Column column
+                    && column.id() != id
+                    && !columnIdsByField.containsValue(column.id())) {
                 throw SourceStoppedException.requireReload(
                         "column \"%s\" has not received the field \"%s\" of earlier events", column.name(), field);
             }
         });
     }
 
-    /** Takes one of {@code changes} for each of {@code records}. */
+    /** Takes one of {@code changes} for each of {@code records}. {@code sourceTable} is null for an unchecked source. */
     public Step addEvents(
             List<ConsumerRecord<byte[], byte[]>> records,
             List<RowChange> changes,
             TableDefinition table,
+            @Nullable RequiredColumns sourceTable,
             boolean ignoresUnknownFields) {
         checkTable(table);
         DebeziumEvents events = new DebeziumEvents(table);
         Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals = new HashMap<>();
         ColumnHistory history = this;
         long acceptedHash = 0;
+        long earlierHash = 0;
         for (int index = 0; index < records.size(); index++) {
             RowChange change = changes.get(index);
-            if (change.fieldsHash() == 0 || change.fieldsHash() == acceptedHash || !history.admitsChange(change)) {
+            boolean isCurrent = history.admitsChange(change);
+            // A snapshot's reads in another partition may be earlier, but they are no repetition.
+            if (change.fieldsHash() == 0
+                    || change.fieldsHash() == (isCurrent ? acceptedHash : earlierHash)
+                    || !(isCurrent || (sourceTable != null && change.isRead()))) {
                 continue;
             }
             List<String> fields = events.readFieldNames(records.get(index).value());
@@ -69,17 +83,28 @@ public record ColumnHistory(
                 continue;
             }
             Map<String, Integer> ids = matchColumnIds(fields, events);
-            List<String> omittedColumns = history.listOmittedColumns(ids, table);
-            if (omittedColumns.isEmpty()) {
-                acceptedHash = change.fieldsHash();
-                history = ids.equals(history.columnIdsByField) ? history : new ColumnHistory(ids, change.position());
-            } else {
+            Set<Integer> omittedIds = new HashSet<>(isCurrent ? history.columnIdsByField.values() : Set.of());
+            if (sourceTable != null) {
+                omittedIds.addAll(sourceTable.findRequiredColumnIds(fields, table, history.columnIdsByField.isEmpty()));
+            }
+            ids.values().forEach(omittedIds::remove);
+            omittedIds.addAll(history.findRedirectedIds(ids));
+            List<String> omittedColumns = table.columns().stream()
+                    .filter(column -> omittedIds.contains(column.id()))
+                    .map(Column::name)
+                    .toList();
+            if (!omittedColumns.isEmpty()) {
                 refusals.put(
                         records.get(index),
                         SqlState.UNDEFINED_COLUMN.toException(
-                                "the event has no field for the columns %s, which earlier events had, as for a dropped, renamed or generated column;"
-                                        + " drop or rename them in table \"%s\"",
+                                "the event has no field for the columns %s, as for a dropped, renamed or generated column, or one that was added with a default;"
+                                        + " drop or rename them in table \"%s\", or reload it from a new snapshot",
                                 omittedColumns, table.name()));
+            } else if (isCurrent) {
+                acceptedHash = change.fieldsHash();
+                history = ids.equals(history.columnIdsByField) ? history : new ColumnHistory(ids, change.position());
+            } else {
+                earlierHash = change.fieldsHash();
             }
         }
         return new Step(history, refusals);
@@ -91,13 +116,17 @@ public record ColumnHistory(
                 && (position == null || !(other.isCertainlyBefore(position) || other.hasLowerGlobalPosition(position)));
     }
 
-    private List<String> listOmittedColumns(Map<String, Integer> ids, TableDefinition table) {
-        Set<Integer> omittedIds = new HashSet<>(columnIdsByField.values());
-        ids.values().forEach(omittedIds::remove);
-        return table.columns().stream()
-                .filter(column -> omittedIds.contains(column.id()))
-                .map(Column::name)
-                .toList();
+    /** Returns the columns that would receive another field of the earlier events, although the event with {@code ids} still has their own. */
+    private Set<Integer> findRedirectedIds(Map<String, Integer> ids) {
+        Set<Integer> idsWithOwnField = new HashSet<>();
+        Set<Integer> idsWithOtherField = new HashSet<>();
+        ids.forEach((field, id) -> {
+            if (columnIdsByField.get(field) instanceof Integer formerId && !formerId.equals(id)) {
+                idsWithOwnField.add(formerId);
+                idsWithOtherField.add(id);
+            }
+        });
+        return Sets.intersection(idsWithOwnField, idsWithOtherField);
     }
 
     private static Map<String, Integer> matchColumnIds(List<String> fields, DebeziumEvents events) {

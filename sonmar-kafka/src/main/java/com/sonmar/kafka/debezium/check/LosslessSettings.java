@@ -51,7 +51,7 @@ final class LosslessSettings {
             name tasks.max tasks.max.enforce config.action.reload *.plugin.version exactly.once.support transaction.boundary*
             offsets.storage.topic topic.creation.* header.converter header.converter.*
             key.converter.replace.null.with.default *.converter.schemas.cache.size *.converter.decimal.format
-            errors.log.* errors.retry.* errors.max.retries retriable.restart.connector.wait.ms
+            errors.log.* errors.deadletterqueue.* errors.retry.* errors.max.retries retriable.restart.connector.wait.ms
             *.override.bootstrap.servers *.override.security.* *.override.sasl.* *.override.ssl.* *.override.client.id
             producer.override.batch.size producer.override.buffer.memory producer.override.compression.* producer.override.linger.ms
             producer.override.max.request.size producer.override.max.block.ms producer.override.*.timeout.ms

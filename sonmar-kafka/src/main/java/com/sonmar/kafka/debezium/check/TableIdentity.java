@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns all of the table's
  * @param attachVersionsByPartition the transaction that made each partition a part of the table, by OID
  * @param oldestTransactionId every earlier transaction had ended
- * @param publicationVersion identifies the catalog rows that publish the table; null if it is unknown
+ * @param publicationVersion identifies the catalog rows that publish the table; null until a source of release 0.4.0 has passed the current check
  * @param columnIdsByNumber the ID of the copy's column that has received each source column, even a dropped one, or {@link #IGNORED_ID}
  */
 public record TableIdentity(
@@ -53,6 +54,39 @@ public record TableIdentity(
     /** Returns whether the table has, or can get, partitions. Such a table has no file node. */
     public boolean hasPartitioning() {
         return fileNodesByRelation.containsValue(0L);
+    }
+
+    /**
+     * Returns the IDs of the columns of {@code table} that an event with {@code fields} must fill: the source column existed at the time of the
+     * event, or has since given the event's row a default.
+     *
+     * @param isFirstEvent whether no earlier event tells a renamed field from a dropped one, so that it counts as renamed
+     */
+    public Set<Integer> findRequiredColumnIds(List<String> fields, TableDefinition table, boolean isFirstEvent) {
+        Set<String> names = Set.copyOf(fields);
+        List<SourceColumn> sentColumns =
+                columns.stream().filter(column -> names.contains(column.name())).toList();
+        boolean mayHaveRenamedField = isFirstEvent && sentColumns.size() < names.size();
+        // PostgreSQL numbers columns in the order of their creation.
+        int maxExistingNumber =
+                sentColumns.stream().mapToInt(SourceColumn::number).reduce(names.size(), Math::max);
+        Map<Integer, Integer> ids = addColumnIds(table, false).columnIdsByNumber;
+        return columns.stream()
+                .filter(column ->
+                        mayHaveRenamedField || column.hasMissingValue() || column.number() <= maxExistingNumber)
+                .map(column -> ids.getOrDefault(column.number(), IGNORED_ID))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether release 0.4.0, which had fewer rules, was the last to accept the source. */
+    boolean predatesCurrentRules() {
+        return publicationVersion == null;
+    }
+
+    /** Returns this identity for a source that still {@link #predatesCurrentRules}. */
+    TableIdentity clearPublicationVersion() {
+        return new TableIdentity(
+                fileNodesByRelation, columns, attachVersionsByPartition, oldestTransactionId, null, columnIdsByNumber);
     }
 
     /** Returns this identity with the backfilled columns that {@code previous} has or lacks. */

@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -20,8 +21,11 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
     /**
      * @param problems describes the changes that the source needs, or those that its table has missed; null if there are none
      * @param identity null for an unchecked source, or one without a table name
+     * @param needsReload false if there are no problems, or if they may be as old as the source and were accepted by release 0.4.0
      */
-    record Result(@Nullable String problems, @Nullable TableIdentity identity) {}
+    record Result(@Nullable String problems, @Nullable TableIdentity identity, boolean needsReload) {
+        static final Result EMPTY = new Result(null, null, false);
+    }
 
     public interface ProbeAction {
         void runQueries(SourceKeyProbe probe) throws SQLException;
@@ -42,23 +46,30 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
     /** Throws if the connector or the database does not answer. {@code previous} is the result of the last check, if there was one. */
     Result inspectSource(TableDefinition table, @Nullable TableIdentity previous) {
         if (!options.isChecked()) {
-            return new Result(null, null);
+            return Result.EMPTY;
         }
         ConnectorConfig connector = fetchConfig();
         List<String> problems = connector.listProblems();
         String tableName = findTableName(connector).orElse(null);
+        List<String> rowChanges = new ArrayList<>();
         TableIdentity identity = null;
         if (tableName == null) {
             problems.add(
                     "set option source_table, because the topic's name does not start with the connector's topic.prefix");
         } else {
-            identity = checkTable(connector, tableName, table, previous, problems);
+            identity = checkTable(connector, tableName, table, previous, problems, rowChanges);
         }
-        return new Result(
-                problems.isEmpty()
-                        ? null
-                        : "the events may not reproduce the source table: " + String.join("; ", problems),
-                identity);
+        problems.addAll(rowChanges);
+        if (problems.isEmpty()) {
+            return new Result(null, identity, false);
+        }
+        String message = "the events may not reproduce the source table: " + String.join("; ", problems);
+        return identity != null && previous != null && previous.predatesCurrentRules() && rowChanges.isEmpty()
+                ? new Result(
+                        message + "; or set checked = false; reload the table if values were omitted or changed",
+                        identity.clearPublicationVersion(),
+                        false)
+                : new Result(message, identity, true);
     }
 
     /** Returns whether the connector is known to take no blocking snapshots. */
@@ -106,7 +117,8 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
             String tableName,
             TableDefinition table,
             @Nullable TableIdentity previous,
-            List<String> problems) {
+            List<String> problems,
+            List<String> rowChanges) {
         String url = options.findValue("database_url").orElseThrow();
         try (Connection connection = openConnection()) {
             SourceTableCheck check = new SourceTableCheck(connection, connector, tableName, options.getTopic());
@@ -118,12 +130,14 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
             }
             TableIdentity identity = check.readIdentity();
             if (previous != null) {
-                identity = identity.inheritBackfills(previous);
+                // Release 0.4.0 stored no column IDs.
+                identity = identity.inheritBackfills(
+                        previous.columnIdsByNumber().isEmpty() ? previous.addColumnIds(table, false) : previous);
                 Optional<String> change = identity.findRowChange(previous, table);
                 (change.isPresent()
                                 ? change
                                 : new PartitionCheck(connection, tableName).findRowChange(previous, identity))
-                        .ifPresent(problems::add);
+                        .ifPresent(rowChanges::add);
             }
             return identity.addColumnIds(table, options.ignoresUnknownFields());
         } catch (SQLException e) {

@@ -24,7 +24,7 @@ public final class UpstreamMonitor {
     private final AtomicInteger failureCount = new AtomicInteger();
     private long startNanos;
     private volatile boolean isRunning;
-    private volatile UpstreamCheck.Result result = new UpstreamCheck.Result(null, null);
+    private volatile UpstreamCheck.Result result = UpstreamCheck.Result.EMPTY;
     private volatile @Nullable String error;
 
     public UpstreamMonitor(UpstreamCheck check) {
@@ -37,11 +37,11 @@ public final class UpstreamMonitor {
         startNanos = System.nanoTime() - interval.toNanos();
     }
 
-    /** Throws if a check has found a problem, and starts the next one if it is due. Returns the identity to store in place of {@code stored}. */
+    /** Throws if a check has found that the table needs a reload, and starts the next one if it is due. Returns the identity to store in place of {@code stored}. */
     public @Nullable TableIdentity pollCheck(Supplier<TableDefinition> getTable, @Nullable TableIdentity stored) {
         boolean wasRunning = isRunning;
         UpstreamCheck.Result last = result;
-        if (last.problems() instanceof String problems) {
+        if (last.needsReload() && last.problems() instanceof String problems) {
             throw SourceStoppedException.requireReload("%s", problems);
         }
         TableIdentity identity = last.identity() != null ? last.identity() : stored;
@@ -63,8 +63,9 @@ public final class UpstreamMonitor {
         try {
             result = check.inspectSource(table, previous);
             check.checkConnectorStatus();
-            error = Optional.ofNullable(result.identity())
-                    .flatMap(identity -> identity.findUnmatchedColumn(table))
+            error = Optional.ofNullable(result.problems())
+                    .or(() -> Optional.ofNullable(result.identity())
+                            .flatMap(identity -> identity.findUnmatchedColumn(table)))
                     .orElse(null);
             failureCount.set(0);
         } catch (SonmarException e) {

@@ -365,6 +365,30 @@ class UpstreamCheckTest {
     }
 
     @Test
+    void aSettingThatAnEarlierReleaseAcceptedNeedsNoReload() throws Exception {
+        UpstreamCheck check = createCheck(Map.of());
+        TableIdentity stored = check.checkSource(TABLE).clearPublicationVersion();
+        setSettings("snapshot.mode=no_data");
+        UpstreamMonitor monitor = new UpstreamMonitor(check, Duration.ofMillis(200));
+        Callable<String> pollError = () -> {
+            monitor.pollCheck(() -> TABLE, stored);
+            return Objects.toString(monitor.getError(), "");
+        };
+        await().atMost(Duration.ofMinutes(1)).until(pollError, error -> error.contains("snapshot.mode"));
+        assertThat(check.inspectSource(TABLE, monitor.pollCheck(() -> TABLE, stored))
+                        .needsReload())
+                .isFalse();
+        setSettings("");
+        await().atMost(Duration.ofMinutes(1)).until(pollError, String::isEmpty);
+
+        TableIdentity accepted = monitor.pollCheck(() -> TABLE, stored);
+        setSettings("snapshot.mode=no_data");
+        assertThat(check.inspectSource(TABLE, accepted).needsReload()).isTrue();
+        executeSql("ALTER TABLE orders DROP note, ADD note text");
+        assertThat(check.inspectSource(TABLE, stored).needsReload()).isTrue();
+    }
+
+    @Test
     void aColumnWithADefaultIsDetectedOnceItIsCopied() throws Exception {
         TableDefinition keysOnly = TABLE.withColumns(TABLE.columns().subList(0, 1));
         UpstreamCheck check = createCheck(Map.of());
