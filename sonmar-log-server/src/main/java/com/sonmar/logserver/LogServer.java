@@ -205,7 +205,7 @@ public final class LogServer {
                 context.self(),
                 context.wal().isWritable(),
                 context.wal().getHeadroomBytes(),
-                context.wal().getFreeBytes() < walBytes / 3,
+                context.wal().getFreeBytes() < walBytes / 3, context.wal().hasRoomForDdl(),
                 context.wal().isSlow(),
                 isDraining,
                 liveIncarnations,

@@ -198,7 +198,7 @@ public final class PeerMonitor {
                 .flatMap(replica -> findStatus(replica).stream())
                 .toList();
         long exhaustedCount =
-                statuses.stream().filter(status -> status.headroomBytes() <= 0).count();
+                statuses.stream().filter(status -> !status.hasRoomForDdl()).count();
         if (exhaustedCount > 0 && statuses.size() - exhaustedCount < 2) {
             return LogSpace.EXHAUSTED;
         }

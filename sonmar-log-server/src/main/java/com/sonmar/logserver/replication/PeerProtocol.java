@@ -67,7 +67,7 @@ public final class PeerProtocol {
             Replica replica,
             boolean isWritable,
             long headroomBytes,
-            boolean isLowOnSpace,
+            boolean isLowOnSpace, boolean hasRoomForDdl,
             boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,

@@ -209,7 +209,10 @@ public final class WriteAheadLog {
         return pool.getHeadroomBytes() - queuedBytes - reservedBytes;
     }
 
-    /** Sets the size of what must be written before the stored entries can be trimmed, which counts as used space. */
+    /** Returns whether a trim is still possible after further DDL. */
+public boolean hasRoomForDdl() { return pool.getDdlHeadroomBytes() > queuedBytes + reservedBytes; }
+
+/** Sets the size of what must be written before the stored entries can be trimmed, which counts as used space. */
     public void setReservedBytes(long byteCount) {
         reservedBytes = byteCount;
     }
