@@ -109,6 +109,7 @@ Each file here records one design decision: the problem, the options with their 
 
 ## Overload and isolation
 
+- [segment-admission](segment-admission.md): Which rows a load may displace, and what a worker does with those that do not fit.
 - [spill-files](spill-files.md): Why spill files are not mapped, what stays in memory, and what a full disk does.
 - [overload](overload.md): The admission queue, and what overloaded a cluster after restarts.
 - [load-shedding](load-shedding.md): Which queries a gateway refuses under overload.

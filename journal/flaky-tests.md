@@ -28,6 +28,7 @@ The suite ran on 8 virtual cores with up to three clusters at once, with a disk 
 | `CommitDuringPlanningTest` never committed after a call | It chose steps by index, and concurrent calls reorder them | A missed step is chosen by name |
 | `FragmentCacheTest` counted a miss in a warm cache | A slice that is scanned at a later cut restarts the query that waits for it, whenever that scan ends | It waits for one refresh of all panels without a miss |
 | `ConcurrentHistoryTest` got no error from a restarted worker without an object store | Rendezvous hashing was balanced over 16 shards, and gave the first four to the other worker | The first 2, 4, 8 and 16 are each balanced. One of 8 workers that leaves now moves 6.6 shards instead of 4.9; one of 4, 5.5 instead of 5.3. |
+| `ConcurrentHistoryTest` again got no error in three minutes | From the code and the logs: the restarted worker was not warm, so tails and keyed files went to the other one. The few other files can all hash to it too, and be in its cache. No statement was slow. | The test restarts both workers, so that no cache has a file. |
 | `TpcdsTest` lacked a row of query 75 | While a group table indexed only its first key, a numeric key column took the least value of rows from different groups | That index is used only if every key keeps its first value |
 | `SpillTest.joinsBuildSidesThatFitOnlyOneByOne`: 18 of 60 runs failed on a busy machine | Up to 32 partitioned joins of a union ran at once, each sized for a quarter of the memory limit | They run one at a time; 0 of 60 failed. |
 | `ChaosTest`: 113 of 266 reads succeeded, below its progress limit | Two clusters of cold JVMs, each sized for 32 cores, shared 8 | It runs alone, after the other tests. Its limits are unchanged, but this weakens it: it no longer runs under contention for CPU. |

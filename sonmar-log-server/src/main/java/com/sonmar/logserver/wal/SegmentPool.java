@@ -28,7 +28,7 @@ final class SegmentPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
     private static final int PREALLOCATED_COUNT = 2;
     private static final long MAX_UNTOUCHED_BYTES = 32 << 20;
-private static final long MAX_DDL_RESERVE_BYTES = 4 * MAX_UNTOUCHED_BYTES;
+    private static final long MAX_DDL_RESERVE_BYTES = 4 * MAX_UNTOUCHED_BYTES;
 
     /** Linux caches a file in units of the size of its first writes, and each later append and sync visits all blocks of its unit. */
     private static final int ZERO_WRITE_BYTES = 32 << 10;
@@ -107,11 +107,11 @@ private static final long MAX_DDL_RESERVE_BYTES = 4 * MAX_UNTOUCHED_BYTES;
     }
 
     /** Returns the space that the barriers of DDL may use. They are small, so they leave only a bounded part of a large reserve. */
-long getDdlHeadroomBytes() {
-return getHeadroomBytes() + Math.max(0, options.minFreeBytes() / 2 - MAX_DDL_RESERVE_BYTES);
-}
+    long getDdlHeadroomBytes() {
+        return getHeadroomBytes() + Math.max(0, options.minFreeBytes() / 2 - MAX_DDL_RESERVE_BYTES);
+    }
 
-/** Accounts for the growth of a file, unless it would use the last quarter of the reserve. */
+    /** Accounts for the growth of a file, unless it would use the last quarter of the reserve. */
     boolean tryAllocate(long byteCount) {
         long untouchedBytes = Math.min(options.minFreeBytes() / 4, MAX_UNTOUCHED_BYTES);
         // The margin is for the growth of the shard record files.

@@ -210,9 +210,11 @@ public final class WriteAheadLog {
     }
 
     /** Returns whether a trim is still possible after further DDL. */
-public boolean hasRoomForDdl() { return pool.getDdlHeadroomBytes() > queuedBytes + reservedBytes; }
+    public boolean hasRoomForDdl() {
+        return pool.getDdlHeadroomBytes() > queuedBytes + reservedBytes;
+    }
 
-/** Sets the size of what must be written before the stored entries can be trimmed, which counts as used space. */
+    /** Sets the size of what must be written before the stored entries can be trimmed, which counts as used space. */
     public void setReservedBytes(long byteCount) {
         reservedBytes = byteCount;
     }

@@ -90,9 +90,11 @@ class ConcurrentHistoryTest {
 
             cluster.getProcesses().killNode(OBJECT_STORE);
             try {
-                // The restarted worker has no cached file, so queries need the object store.
-                cluster.getProcesses().killNode("worker-1");
-                cluster.getProcesses().startNode("worker-1");
+                // A restarted worker has no cached file. One that kept running could have all files that queries read.
+                for (String worker : List.of("worker-1", "worker-2")) {
+                    cluster.getProcesses().killNode(worker);
+                    cluster.getProcesses().startNode(worker);
+                }
                 workload.tasks.waitForIncrease("explicit errors", workload::getErrorCount, 4);
             } finally {
                 cluster.getProcesses().startNode(OBJECT_STORE);
