@@ -205,7 +205,7 @@ public final class LogServer {
                 context.self(),
                 context.wal().isWritable(),
                 context.wal().getHeadroomBytes(),
-                context.wal().getFreeBytes() < walBytes / 3,
+                needsTrim(context.wal().getFreeBytes(), walBytes),
                 context.wal().hasRoomForDdl(),
                 context.wal().isSlow(),
                 isDraining,
@@ -281,5 +281,10 @@ public final class LogServer {
     private void expireWriteRecords() {
         shards.expireWriteRecords();
         context.loop().schedule(EXPIRY_INTERVAL, this::expireWriteRecords);
+    }
+
+    /** Returns whether the log takes over three quarters of its space. No trim helps a disk that others have filled. */
+    private static boolean needsTrim(long freeBytes, long usedBytes) {
+        return freeBytes < usedBytes / 3 && freeBytes + usedBytes > 0;
     }
 }

@@ -148,7 +148,7 @@ public final class ClusterRestore {
                 new RestoredRegisters(store, listing, log, catalog).selectRegisters(isIdle, report);
         restored = restored.withCut(new CatalogBackup.LogCut(recovered.endPositions(), registers, needsDisks()));
 
-        report.accept("Copying the offloaded log to %s; if this restore fails, delete that."
+        report.accept("Copying the offloaded log to %s; if you have to repeat this restore, delete that afterwards."
                 .formatted(store.toLocation(cluster.getObjectPrefix() + "/")));
         // The backup makes the new log a source of later restores, so everything that those read precedes it.
         log.copySegments(new OffloadStore(store, cluster));

@@ -3,6 +3,7 @@ package com.sonmar.tiering;
 import com.google.common.collect.Comparators;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.log.CommitRequest;
+import com.sonmar.log.CommitResult;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
@@ -78,10 +79,8 @@ final class LogTrimmer {
             trim.accept(target.positions);
             target = fresh;
         }
-        if (idleSample == null || idleSample.isOlderThan(periods.maxShardIdleTime)) {
-            if (idleSample instanceof Sample earlier) {
-                appendToIdleShards(earlier.positions, round);
-            }
+        if (!(idleSample instanceof Sample earlier)
+                || (earlier.isOlderThan(periods.maxShardIdleTime) && appendToIdleShards(earlier.positions, round))) {
             idleSample = fresh;
         }
     }
@@ -93,19 +92,20 @@ final class LogTrimmer {
         }
     }
 
-    /** A refused commit is not repeated: it means that the disks are full, or that others write. */
-    private void appendToIdleShards(List<Long> earlierPositions, CutRound round) {
+    /** Returns false if the entries were not committed, so that the next check repeats it. */
+    private boolean appendToIdleShards(List<Long> earlierPositions, CutRound round) {
         List<LogPart> parts = IntStream.range(0, earlierPositions.size())
                 .filter(shard -> earlierPositions.get(shard) > 0
                         && earlierPositions.get(shard).equals(round.positions().get(shard)))
                 .mapToObj(shard -> new LogPart(shard, FILLER_TABLE_ID, 0, new byte[1]))
                 .toList();
-        if (!parts.isEmpty() && log.getSpace() == LogSpace.SUFFICIENT) {
-            Futures.getResult(log.commit(CommitRequest.createBuilder(round.barrierVersion())
-                    .addParts(log.stageParts(parts).stream()
-                            .map(Futures::getResult)
-                            .toList())
-                    .buildRequest()));
-        }
+        return parts.isEmpty()
+                || (log.getSpace() == LogSpace.SUFFICIENT
+                        && Futures.getResult(log.commit(CommitRequest.createBuilder(round.barrierVersion())
+                                        .addParts(log.stageParts(parts).stream()
+                                                .map(Futures::getResult)
+                                                .toList())
+                                        .buildRequest()))
+                                instanceof CommitResult.Committed);
     }
 }

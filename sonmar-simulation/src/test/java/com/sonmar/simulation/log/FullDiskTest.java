@@ -60,9 +60,17 @@ class FullDiskTest {
         assertThat(readSpace()).isEqualTo(LogSpace.LOW);
 
         for (long version = 1; readSpace() != LogSpace.EXHAUSTED; version++) {
+            assertThat(version).isLessThan(RESERVE_BYTES);
             scheduler.getResult(client.writeBarrier(version));
         }
         writer.trimLog();
+        assertThat(readSpace()).isEqualTo(LogSpace.SUFFICIENT);
+    }
+
+    @Test
+    void diskThatOthersHaveFilledStartsNoTrim() {
+        cluster.hosts.getFirst().disk.setCapacityBytes(0);
+
         assertThat(readSpace()).isEqualTo(LogSpace.SUFFICIENT);
     }
 
