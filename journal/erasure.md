@@ -28,6 +28,7 @@ A `DELETE` by time would list billions of identities. The workers count its rows
 those times. Equal counts prove that the statement selects a range, whatever its predicate is. The files within the range are dropped unread, and the offsets spare the rows that arrive after the cut.
 
 The snapshot of an `UPDATE` has its deletes but not its new rows, which are in the log. I had missed that this shows half a transaction to Iceberg readers. The REST catalog now tiers first, as it does after a reload.
+That rule was too narrow, since [any earlier row in the log](bugs/iceberg-delete-precedes-earlier-insert.md) has the same effect.
 
 ## Panels
 
@@ -48,12 +49,13 @@ Its running loads are still lost, so erasures that follow each other within a se
 ## Imports
 
 A repeated import reloads a file whose rows are missing, on the assumption that retention has removed them. That would undo an erasure every night. The ledger now records which sources existed at the last erasure, and those are
-only reported. Recording the exact sources would need the identities of the files that a `DELETE` by time drops unread.
+only reported. A changed file and a concurrent reload [needed the same check](bugs/import-reload-restores-erased-rows.md). Recording the exact sources would need the identities of the files that a `DELETE` by time drops unread.
 
 ## The bytes
 
 The tiering task records two steps in the snapshot's erasure log. It purges the files once for all erasures of `tiering.purge-delay`. It records the removal only after it has checked the stored snapshots, the log's trim positions
 and the offloaded segments, and has swept the table: an attempt that lost a conflict leaves copies that nothing refers to.
+Testers later found copies in [a keyed table's cells](bugs/keyed-summary-keeps-deleted-values.md), [beside saved cuts](bugs/saved-cut-blocks-erasure-removal.md) and [in an idle log](bugs/idle-log-keeps-erased-rows.md).
 
 ## Measurements
 

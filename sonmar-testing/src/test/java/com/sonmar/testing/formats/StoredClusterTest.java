@@ -29,7 +29,7 @@ class StoredClusterTest {
     private static final String VERSION_2_RANDOM_VALUE = "0.8319116164606906";
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void readsAndExtendsStoredCluster(int version, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
         StoredCluster.extractFixture(version, directory);
@@ -66,7 +66,7 @@ class StoredClusterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false", "3, true"})
+    @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false", "3, true", "4, false", "4, true"})
     void restoresStoredBackup(
             int version, boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
