@@ -126,9 +126,7 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
                 }
             }
             return KeyVersions.omitStaleChanges(
-                    table,
-                    KeyVersions.replaceStaleVersions(table, rows, input::findVersion, laterVersions),
-                    input::findVersion);
+                    table, KeyVersions.replaceStaleVersions(table, rows, input, laterVersions), input::findVersion);
         }
     }
 

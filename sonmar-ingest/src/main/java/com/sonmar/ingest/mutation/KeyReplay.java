@@ -14,10 +14,12 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -53,7 +55,7 @@ final class KeyReplay {
     private record StoredKeys(Map<RowKey, RowReference> rows, Map<RowKey, Long> deletedVersions) {}
 
     /** The outputs of the writes that were evaluated again so far. */
-    private record ReplayInput(TableDefinition table, Map<RowKey, PendingKey> keys)
+    private record ReplayInput(TableDefinition table, Map<RowKey, PendingKey> keys, Set<RowKey> advancedKeys)
             implements KeyedStatement.InputLookup {
         @Override
         public @Nullable RowReference apply(RowKey key) {
@@ -63,6 +65,11 @@ final class KeyReplay {
         @Override
         public @Nullable Long findVersion(RowKey key) {
             return table.isVersioned() ? requireNonNull(keys.get(key)).findOutputVersion(table) : null;
+        }
+
+        @Override
+        public void recordAdvancedVersion(RowKey key) {
+            advancedKeys.add(key);
         }
     }
 
@@ -181,6 +188,7 @@ final class KeyReplay {
             List<PendingKey> keys, StoredKeys stored, WriteMemoryPool.Reservation batchMemory) {
         Map<RowKey, PendingKey> staleKeys = new LinkedHashMap<>();
         List<List<Integer>> reportedIndexes = new ArrayList<>();
+        Map<RowKey, List<Integer>> earlierIndexes = new HashMap<>();
         for (PendingKey key : keys) {
             RowReference row = stored.rows.get(key.getKey());
             Long deletedVersion = stored.deletedVersions.get(key.getKey());
@@ -195,11 +203,24 @@ final class KeyReplay {
             }
             staleKeys.put(key.getKey(), key);
             reportedIndexes.add(listReportedIndexes(key));
+            if (table.isVersioned()) {
+                earlierIndexes.put(key.getKey(), List.copyOf(key.getWriteIndexes()));
+            }
             addToRowCounts(key, -1);
             key.restartFrom(row, deletedVersion);
         }
+        Set<RowKey> advancedKeys = new HashSet<>();
         if (!staleKeys.isEmpty()) {
-            writes.forEach((writeIndex, write) -> replayWrite(writeIndex, write, staleKeys, batchMemory));
+            writes.forEach((writeIndex, write) -> replayWrite(writeIndex, write, staleKeys, advancedKeys, batchMemory));
+        }
+        // An advanced version must not make the transaction's own later change stale.
+        for (RowKey key : advancedKeys) {
+            if (!requireNonNull(staleKeys.get(key))
+                    .getWriteIndexes()
+                    .containsAll(requireNonNull(earlierIndexes.get(key)))) {
+                throw createFailure(
+                        "a concurrent write has overtaken the version of a row that this transaction changes");
+            }
         }
         staleKeys.values().forEach(key -> addToRowCounts(key, 1));
         if (!reportedIndexes.equals(
@@ -213,6 +234,7 @@ final class KeyReplay {
             int writeIndex,
             ConditionalWrite write,
             Map<RowKey, PendingKey> staleKeys,
+            Set<RowKey> advancedKeys,
             WriteMemoryPool.Reservation batchMemory) {
         List<RowKey> keys = RowKey.intersectKeys(
                         staleKeys.keySet(), write.statement().findCandidateKeys())
@@ -222,7 +244,7 @@ final class KeyReplay {
         if (!keys.isEmpty()) {
             write.evaluateKeys(
                     keys,
-                    new ReplayInput(write.getTable(), staleKeys),
+                    new ReplayInput(write.getTable(), staleKeys, advancedKeys),
                     batchMemory,
                     (key, change) -> requireNonNull(staleKeys.get(key)).addChange(writeIndex, change));
         }

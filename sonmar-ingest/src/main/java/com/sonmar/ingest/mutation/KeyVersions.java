@@ -82,17 +82,18 @@ final class KeyVersions {
 
     /** Returns {@code changes} in which {@code laterVersions} has mapped each version that is below that of its key. */
     static InputRows replaceStaleVersions(
-            TableDefinition table,
-            InputRows changes,
-            Function<RowKey, @Nullable Long> currentVersions,
-            Map<Long, Long> laterVersions) {
+            TableDefinition table, InputRows changes, KeyedStatement.InputLookup input, Map<Long, Long> laterVersions) {
         int column = getColumn(table);
         Batch rows = changes.rows();
         VectorBuilder versions = new VectorBuilder(table.getColumnType(column), rows.rowCount());
         for (int row = 0; row < rows.rowCount(); row++) {
-            Long current = currentVersions.apply(RowKey.of(table, rows, row));
+            RowKey key = RowKey.of(table, rows, row);
             Long version = findVersion(table, new RowReference(rows, row));
-            versions.appendObject(isStale(version, current) ? laterVersions.getOrDefault(version, version) : version);
+            if (isStale(version, input.findVersion(key)) && laterVersions.get(version) instanceof Long laterVersion) {
+                input.recordAdvancedVersion(key);
+                version = laterVersion;
+            }
+            versions.appendObject(version);
         }
         List<Vector> columns = new ArrayList<>(rows.columns());
         columns.set(column, versions.build());

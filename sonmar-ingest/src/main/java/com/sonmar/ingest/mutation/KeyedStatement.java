@@ -16,6 +16,9 @@ public interface KeyedStatement {
         default @Nullable Long findVersion(RowKey key) {
             return null;
         }
+
+        /** Notes that the change of {@code key} gets a later version than its statement computed. */
+        default void recordAdvancedVersion(RowKey key) {}
     }
 
     record VersionedInput(Function<RowKey, @Nullable RowReference> rows, Map<RowKey, Long> versions)

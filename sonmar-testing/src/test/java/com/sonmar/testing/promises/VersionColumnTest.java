@@ -2,6 +2,7 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +169,31 @@ class VersionColumnTest extends TwoSessionFixture {
         second.execute("UPDATE t SET n = 20, at = '2999-01-01' WHERE id = 1");
         first.assertFails("40001", "COMMIT");
         assertRows("(SELECT id, n FROM t) counters", "1:20 2:1");
+    }
+
+    /** The message's sleep lets the other session write between its statements. No row count has been reported at its commit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DELETE FROM t WHERE id = 1;"})
+    void advancedVersionSkipsNoLaterChangeOfItsTransaction(String deletion) throws Exception {
+        first.execute(
+                "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int, at timestamptz) WITH (version_column = 'at')");
+        first.execute("INSERT INTO t VALUES (1, 0, now())");
+        try (SqlClient client = database.openSimpleQueryClient()) {
+            FutureTask<Integer> message =
+                    new FutureTask<>(() -> client.execute("UPDATE t SET n = n + 1, at = now(); SELECT pg_sleep(1);"
+                            + deletion + "INSERT INTO t VALUES (1, 500, now())"));
+            Thread.startVirtualThread(message);
+            Thread.sleep(500);
+            second.execute("UPDATE t SET n = n + 10, at = now()");
+
+            Throwable failure = catchThrowable(message::get);
+            if (failure == null) {
+                assertThat(formatRows(second, "(SELECT n FROM t) t")).isIn("500", "510");
+            } else {
+                assertThat(failure).hasMessageContaining("could not serialize");
+                assertRows("(SELECT n FROM t) t", "10");
+            }
+        }
     }
 
     /** The delete of key 3 is still in the log, and has a higher version than its expired row. */
