@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A table whose rows it replaces is unchanged since its first DDL on that table, or else has the {@link TruncateBoundary}.
  *   <li>A write to a table that it drops precedes the whole transaction. So if a read follows the DROP, either that table or all
  *       read tables are unchanged.
- *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads or empties and
+ *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads, empties or alters incompatibly and
  *       the keyed ones that it writes are unchanged since the boundary, and no such write has read a table that it changes.
  * </ul>
  */
@@ -107,8 +107,8 @@ final class RemovalGuard {
         if (pinned != null && usedBoundary != null) {
             TruncateBoundary boundary = usedBoundary;
             guarded.removeIf(table -> boundary.hasTable(table.getTableId()));
-            Set<Long> emptiedIds = new HashSet<>();
-            removals.emptiedTables().forEach(table -> emptiedIds.add(table.getTableId()));
+            Set<Long> incompatibleIds = new HashSet<>();
+            removals.emptiedTables().forEach(table -> incompatibleIds.add(table.getTableId()));
             Set<Long> keyedIds = Sets.filter(
                     removals.writtenIds(),
                     id -> fresh.getCatalog()
@@ -123,12 +123,15 @@ final class RemovalGuard {
                         .map(TableEntry::definition)
                         .equals(Optional.of(table))) {
                     changedIds.add(table.id());
-                }
-            }
+}
+if (!acceptsEarlierRows(fresh.getCatalog(), removals.next(), table.id())) {
+incompatibleIds.add(table.id());
+}
+}
             for (TableRead table : boundary.tables()) {
                 conditions.add(requireNoCopy(table, changedIds, fresh));
             }
-            for (long tableId : Sets.union(Sets.union(emptiedIds, keyedIds), readsByTableId.keySet())) {
+            for (long tableId : Sets.union(Sets.union(incompatibleIds, keyedIds), readsByTableId.keySet())) {
                 if (!boundary.hasTable(tableId)) {
                     guarded.add(TableRead.findTable(pinned.pin(), tableId)
                             .orElseThrow(
@@ -235,20 +238,20 @@ final class RemovalGuard {
     /** Returns whether the transaction replaces the rows of a table of {@code boundary} that has changed, and all can keep later writes. */
     private boolean needsBoundary(TruncateBoundary boundary, PinnedCut fresh, Removals removals) {
         return boundary.tables().stream()
-                        .allMatch(table -> acceptsEarlierRows(fresh.getCatalog(), removals.next(), table))
+                        .allMatch(table -> acceptsEarlierRows(fresh.getCatalog(), removals.next(), table.getTableId()))
                 && boundary.tables().stream()
                         .anyMatch(table -> removals.replacedIds().contains(table.getTableId())
                                 && findUnchanged(table, fresh).isEmpty());
     }
 
     /** The writes after a boundary follow the transaction's DDL, but were planned with the names, defaults and constraints of {@code committed}. */
-    private static boolean acceptsEarlierRows(Catalog committed, Catalog next, TableRead table) {
-        if (!(committed.findTable(table.getTableId()).orElse(null) instanceof TableEntry before)
-                || !(next.findTable(table.getTableId()).orElse(null) instanceof TableEntry after)
+    private static boolean acceptsEarlierRows(Catalog committed, Catalog next, long tableId) {
+        if (!(committed.findTable(tableId).orElse(null) instanceof TableEntry before)
+                || !(next.findTable(tableId).orElse(null) instanceof TableEntry after)
                 || !before.definition().name().equals(after.definition().name())
                 || !committed
-                        .getColumnDefaults(table.getTableId())
-                        .equals(next.getColumnDefaults(table.getTableId()))) {
+                        .getColumnDefaults(tableId)
+                        .equals(next.getColumnDefaults(tableId))) {
             return false;
         }
         Map<Integer, Column> removedColumns =

@@ -1,4 +1,5 @@
 package com.sonmar.testing.promises;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,6 +125,26 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         second.execute("INSERT INTO target (id) VALUES (2)");
         first.assertFails("40001", "COMMIT");
         assertRows("target", "2:null 9:90");
+    }
+
+    @Test
+    void reloadKeepsNoRowOfAWriterThatUsedAnotherTablesFormerDefault() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE target;" + LOAD + "ALTER TABLE source ALTER n SET DEFAULT 5");
+        second.execute(LIVE_INSERT + "; INSERT INTO source (id) VALUES (2)");
+
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a dropped table orders its writers before the block", withExceptions = AssertionError.class)
+    void readAfterADroppedColumnFollowsTheWritersOfThatColumn() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; ALTER TABLE target DROP COLUMN n; TABLE source");
+        second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
+
+        first.assertFails("40001", "COMMIT");
     }
 
     /** Each reply and the final rows are those of the serial order: write, block, later write. */
