@@ -134,7 +134,7 @@ Each file here records one design decision: the problem, the options with their 
 ## Testing and measurement
 
 - [baseline](baseline.md): The first measurements of the dashboards workload.
-- [cost-of-correctness-fixes](cost-of-correctness-fixes.md): What the checks of release 0.3.0 cost in speed.
+- [cost-of-correctness-fixes](cost-of-correctness-fixes.md): What the checks of releases 0.3.0 and 0.5.0 cost in speed.
 - [benchmark-model](benchmark-model.md): How a benchmark checks answers while the rows keep changing.
 - [benchmark-costs](benchmark-costs.md): How a run reuses its history, and divides CPU time between events and queries.
 - [simulation](simulation.md): How blocking production code runs under a seeded scheduler.

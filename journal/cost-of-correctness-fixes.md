@@ -19,3 +19,24 @@ bin/sonmar bench scan --scale 0.04 --workers 1 --heap 6GiB --jvm-option worker=-
 | First reads in each run, mean ratio to DuckDB | 1.18, 1.14, 1.17 | 1.13, 1.15, 1.15 |
 | Gateway cores under dashboards | 3.11 to 3.37 | 3.50 to 3.60 |
 | Gateway cores under upserts | 2.11 to 3.16 | 3.40 to 3.71 |
+
+## Release 0.5.0
+
+The fixes of lost data, wrong answers and leaks put checksums on spill files, a barrier into plans, and batches into the reads of changes. Three alternating runs on an otherwise idle
+32-core virtual AMD EPYC compared 8af69c95 with ff1f7214, which has those but not the [admission of loads](segment-admission.md).
+
+```sh
+bin/sonmar bench dashboards --fill import --scale 0.1 --change-rate 1000000 --warm-up 110s --duration 40s --checks 2 --seed 91507
+```
+
+| Figure in each run | 8af69c95 | ff1f7214 |
+| --- | --- | --- |
+| Panel p50, ms | 15.1, 17.3, 12.5 | 10.6, 11.6, 12.4 |
+| Panel p99, ms | 152.3, 159.4, 118.5 | 85.1, 83.4, 98.4 |
+| Acknowledgement p99, ms | 54.4, 69.6, 45.9 | 44.4, 39.3, 42.4 |
+| Panels that failed in the warm-up | 143,661; 122,684; 107,592 | 81,111; 99,036; 104,573 |
+| CPU time of the whole run, s | 7,716; 7,122; 7,160 | 7,067; 7,244; 7,111 |
+
+No panel failed in a measured interval, and each run's 18 checked answers were right. The first run waited 88 s for its host's processors, and the others 2 to 5 s.
+The fixes show no cost here. I do not claim a gain: nothing was aimed at this path, and an earlier run of 8af69c95 with this seed had a p99 of 87 ms.
+This workload does not spill and has no policy; [spill-files](spill-files.md) and [security-barriers](security-barriers.md) have those costs.

@@ -45,7 +45,7 @@ public record RowRestriction(List<Expression> conjuncts, List<Expression> timeId
         return !timeIdentity.isEmpty();
     }
 
-    /** A query can call the function too, but such a call has been folded unless it reads a column. */
+    /** A marker has only constant arguments, so it evaluates nothing on a row. */
     private static boolean isMarker(Expression conjunct) {
         return conjunct instanceof Expression.Call call
                 && call.function().equals(MARKER_FUNCTION)

@@ -123,11 +123,11 @@ final class RemovalGuard {
                         .map(TableEntry::definition)
                         .equals(Optional.of(table))) {
                     changedIds.add(table.id());
-}
-if (!acceptsEarlierRows(fresh.getCatalog(), removals.next(), table.id())) {
-incompatibleIds.add(table.id());
-}
-}
+                }
+                if (!acceptsEarlierRows(fresh.getCatalog(), removals.next(), table.id())) {
+                    incompatibleIds.add(table.id());
+                }
+            }
             for (TableRead table : boundary.tables()) {
                 conditions.add(requireNoCopy(table, changedIds, fresh));
             }
@@ -249,9 +249,7 @@ incompatibleIds.add(table.id());
         if (!(committed.findTable(tableId).orElse(null) instanceof TableEntry before)
                 || !(next.findTable(tableId).orElse(null) instanceof TableEntry after)
                 || !before.definition().name().equals(after.definition().name())
-                || !committed
-                        .getColumnDefaults(tableId)
-                        .equals(next.getColumnDefaults(tableId))) {
+                || !committed.getColumnDefaults(tableId).equals(next.getColumnDefaults(tableId))) {
             return false;
         }
         Map<Integer, Column> removedColumns =

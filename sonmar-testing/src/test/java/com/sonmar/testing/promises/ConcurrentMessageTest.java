@@ -1,5 +1,4 @@
 package com.sonmar.testing.promises;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
@@ -138,7 +138,9 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "only a dropped table orders its writers before the block", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only a dropped table orders its writers before the block",
+            withExceptions = AssertionError.class)
     void readAfterADroppedColumnFollowsTheWritersOfThatColumn() throws SQLException {
         createAppendOnlyTables();
         first.execute("BEGIN; ALTER TABLE target DROP COLUMN n; TABLE source");
