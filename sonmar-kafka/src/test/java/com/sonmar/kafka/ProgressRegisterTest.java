@@ -169,7 +169,8 @@ class ProgressRegisterTest {
                         Map.of(),
                         9,
                         null,
-                        Map.of()));
+                        Map.of(),
+                        false));
         assertThat(new ProgressRegister(task, services).readProgress()).contains(progress);
     }
 

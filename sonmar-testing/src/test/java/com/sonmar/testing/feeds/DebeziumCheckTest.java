@@ -140,6 +140,76 @@ class DebeziumCheckTest extends KafkaFixture {
     }
 
     @Test
+    void aColumnThatWasAddedAndRenamedBeforeTheSourceIsReported() throws Exception {
+        createTables("added", "dropped bigint, id bigint PRIMARY KEY, total bigint");
+        assertThat(isLastEventRejected("added", "DROP dropped", "\"id\": 1", "\"id\": 1, \"new_total\": 11"))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the unknown field may be that of the dropped column",
+            withExceptions = AssertionError.class)
+    void aColumnThatWasAddedAfterADroppedOneAndRenamedIsReported() throws Exception {
+        createTables("added_last", "id bigint PRIMARY KEY, dropped bigint, total bigint");
+        assertThat(isLastEventRejected("added_last", "DROP dropped", "\"id\": 1", "\"id\": 1, \"new_total\": 11"))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an event identifies its columns only by name", withExceptions = AssertionError.class)
+    void aReplacementBetweenTheSnapshotAndTheSourceIsReported() throws Exception {
+        createTables("readded", "id bigint PRIMARY KEY, total bigint");
+        assertThat(isLastEventRejected("readded", "DROP total, ADD total bigint", "\"id\": 1, \"total\": 10"))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the dropped column's field may be that of a renamed one",
+            withExceptions = AssertionError.class)
+    void aDropAndAnUnrelatedAdditionBeforeTheSourceAreAccepted() throws Exception {
+        createTables("unrelated", "id bigint PRIMARY KEY, legacy bigint");
+        assertThat(isLastEventRejected("unrelated", "DROP legacy, ADD total bigint", "\"id\": 1, \"legacy\": 10"))
+                .isFalse();
+    }
+
+    /** The topic has an event for each of {@code rows}, and {@code ddl} precedes the source. */
+    private static boolean isLastEventRejected(String name, String ddl, String... rows) throws Exception {
+        executeUpstream("INSERT INTO %1$s (id) VALUES (1); ALTER TABLE %1$s %2$s".formatted(name, ddl));
+        for (int index = 0; index < rows.length; index++) {
+            broker.sendValues(
+                    name,
+                    0,
+                    "{\"op\": \"u\", \"after\": {%s}, \"source\": {\"lsn\": %d}}".formatted(rows[index], 10 + index));
+        }
+        createSource(name, ", format = 'debezium', unknown_fields = 'ignore', " + formatCheckOptions(name));
+        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + name + "'";
+        waitUntilTrue("SELECT error LIKE '%[total]%' OR record_count = " + rows.length + task);
+        return Integer.parseInt(queryText("SELECT record_count" + task)) < rows.length;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewColumnMayTakeTheNameOfARenamedOneOnlyInBothTables(boolean isSourceAltered) throws Exception {
+        String name = "reused_" + isSourceAltered;
+        createTables(name, "id bigint PRIMARY KEY, total bigint");
+        createSource(name, ", format = 'debezium', checked = false");
+        String create = "{\"op\": \"c\", \"after\": {\"id\": %d, %s}, \"source\": {\"lsn\": %1$d}}";
+        broker.sendValues(name, 0, create.formatted(1, "\"total\": 10"));
+        waitForRecords(name, 1);
+        cluster.execute("ALTER TABLE " + name + " RENAME total TO old_total");
+        cluster.execute("ALTER TABLE " + name + " ADD total bigint");
+        broker.sendValues(
+                name, 0, create.formatted(2, isSourceAltered ? "\"old_total\": 20, \"total\": 21" : "\"total\": 21"));
+        waitUntilTrue(
+                isSourceAltered
+                        ? "SELECT sum(old_total) = 30 AND sum(total) = 21 FROM " + name
+                        : "SELECT error LIKE '%[old_total]%' AND record_count = 1 FROM sonmar.kafka_tasks WHERE source_name = '"
+                                + name + "'");
+    }
+
+    @Test
     void theFirstEventOfASourceIsRejectedAfterARename() throws Exception {
         createTables("late_rename", "id bigint PRIMARY KEY, dropped bigint, total bigint");
         executeUpstream("ALTER TABLE late_rename DROP dropped");

@@ -42,13 +42,17 @@ public record ColumnHistory(
         Set<Integer> findRequiredColumnIds(List<String> fields, TableDefinition table, boolean isFirstEvent);
     }
 
-    /** Throws if {@code table} has a column for a field that has received neither it nor, before a rename, another one. */
+    /**
+     * Throws if {@code table} has a column for a field that has received neither it nor, before a rename, another one. If the field's former
+     * column was renamed, the field may be a new one: {@link #addEvents} then requires a field for the former column.
+     */
     public void checkTable(TableDefinition table) {
         DebeziumEvents events = new DebeziumEvents(table);
         columnIdsByField.forEach((field, id) -> {
             if (events.findColumn(field) instanceof Column column
                     && column.id() != id
-                    && !columnIdsByField.containsValue(column.id())) {
+                    && !columnIdsByField.containsValue(column.id())
+                    && table.columns().stream().noneMatch(former -> former.id() == id)) {
                 throw SourceStoppedException.requireReload(
                         "column \"%s\" has not received the field \"%s\" of earlier events", column.name(), field);
             }
@@ -98,8 +102,12 @@ public record ColumnHistory(
                         records.get(index),
                         SqlState.UNDEFINED_COLUMN.toException(
                                 "the event has no field for the columns %s, as for a dropped, renamed or generated column, or one that was added with a default;"
-                                        + " drop or rename them in table \"%s\", or reload it from a new snapshot",
-                                omittedColumns, table.name()));
+                                        + " drop or rename them in table \"%s\", or reload it from a new snapshot%s",
+                                omittedColumns,
+                                table.name(),
+                                sourceTable != null && history.columnIdsByField.isEmpty()
+                                        ? "; if they were added after the event and without a default, set checked = false until it is applied"
+                                        : ""));
             } else if (isCurrent) {
                 acceptedHash = change.fieldsHash();
                 history = ids.equals(history.columnIdsByField) ? history : new ColumnHistory(ids, change.position());

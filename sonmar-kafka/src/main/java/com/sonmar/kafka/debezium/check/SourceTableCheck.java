@@ -153,7 +153,7 @@ record SourceTableCheck(Connection connection, ConnectorConfig connector, String
             }
         }
         return new TableIdentity(
-                fileNodes, columns, attachVersions, oldestTransactionId, readPublicationVersion(), Map.of());
+                fileNodes, columns, attachVersions, oldestTransactionId, readPublicationVersion(), Map.of(), false);
     }
 
     private SetMultimap<Integer, Integer> readTypeHashes() throws SQLException {

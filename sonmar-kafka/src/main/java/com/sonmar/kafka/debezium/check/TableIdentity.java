@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param columns all of the table's
  * @param attachVersionsByPartition the transaction that made each partition a part of the table, by OID
  * @param oldestTransactionId every earlier transaction had ended
- * @param publicationVersion identifies the catalog rows that publish the table; null until a source of release 0.4.0 has passed the current check
+ * @param publicationVersion identifies the catalog rows that publish the table; null if release 0.4.0 stored the identity
  * @param columnIdsByNumber the ID of the copy's column that has received each source column, even a dropped one, or {@link #IGNORED_ID}
+ * @param isProvisional whether the source is from release 0.4.0, and has failed every check since the upgrade
  */
 public record TableIdentity(
         Map<Long, Long> fileNodesByRelation,
@@ -32,7 +33,8 @@ public record TableIdentity(
         Map<Long, Long> attachVersionsByPartition,
         long oldestTransactionId,
         @Nullable String publicationVersion,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Integer> columnIdsByNumber) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Integer> columnIdsByNumber,
+        boolean isProvisional) {
     private static final int IGNORED_ID = 0;
 
     /**
@@ -64,12 +66,16 @@ public record TableIdentity(
      */
     public Set<Integer> findRequiredColumnIds(List<String> fields, TableDefinition table, boolean isFirstEvent) {
         Set<String> names = Set.copyOf(fields);
-        List<SourceColumn> sentColumns =
-                columns.stream().filter(column -> names.contains(column.name())).toList();
-        boolean mayHaveRenamedField = isFirstEvent && sentColumns.size() < names.size();
-        // PostgreSQL numbers columns in the order of their creation.
-        int maxExistingNumber =
-                sentColumns.stream().mapToInt(SourceColumn::number).reduce(names.size(), Math::max);
+        Map<String, Integer> sentNumbersByName = columns.stream()
+                .filter(column -> names.contains(column.name()))
+                .collect(Collectors.toMap(SourceColumn::name, SourceColumn::number, Math::max));
+        boolean mayHaveRenamedField = isFirstEvent && sentNumbersByName.size() < names.size();
+        // PostgreSQL numbers columns in the order of their creation, and an event has its fields in that order.
+        int lastFieldNumber = 0;
+        for (String field : fields) {
+            lastFieldNumber = Math.max(lastFieldNumber, sentNumbersByName.getOrDefault(field, lastFieldNumber + 1));
+        }
+        int maxExistingNumber = Math.max(names.size(), lastFieldNumber);
         Map<Integer, Integer> ids = addColumnIds(table, false).columnIdsByNumber;
         return columns.stream()
                 .filter(column ->
@@ -80,13 +86,19 @@ public record TableIdentity(
 
     /** Returns whether release 0.4.0, which had fewer rules, was the last to accept the source. */
     boolean predatesCurrentRules() {
-        return publicationVersion == null;
+        return publicationVersion == null || isProvisional;
     }
 
     /** Returns this identity for a source that still {@link #predatesCurrentRules}. */
-    TableIdentity clearPublicationVersion() {
+    TableIdentity markProvisional() {
         return new TableIdentity(
-                fileNodesByRelation, columns, attachVersionsByPartition, oldestTransactionId, null, columnIdsByNumber);
+                fileNodesByRelation,
+                columns,
+                attachVersionsByPartition,
+                oldestTransactionId,
+                publicationVersion,
+                columnIdsByNumber,
+                true);
     }
 
     /** Returns this identity with the backfilled columns that {@code previous} has or lacks. */
@@ -108,7 +120,8 @@ public record TableIdentity(
                 attachVersionsByPartition,
                 oldestTransactionId,
                 publicationVersion,
-                previous.columnIdsByNumber);
+                previous.columnIdsByNumber,
+                isProvisional);
     }
 
     /** Returns this identity with the columns of {@code table} that receive a source column for the first time. */
@@ -119,7 +132,13 @@ public record TableIdentity(
         }
         ids.putAll(columnIdsByNumber);
         return new TableIdentity(
-                fileNodesByRelation, columns, attachVersionsByPartition, oldestTransactionId, publicationVersion, ids);
+                fileNodesByRelation,
+                columns,
+                attachVersionsByPartition,
+                oldestTransactionId,
+                publicationVersion,
+                ids,
+                isProvisional);
     }
 
     /** Describes a column of {@code table} that has received a source column, but has the name of none now. */
@@ -150,7 +169,7 @@ public record TableIdentity(
             if (id == null && table.columns().stream().noneMatch(copy -> Objects.equals(previousId, copy.id()))) {
                 continue;
             }
-            if (column.isBackfilled() || hasOtherValues(column, previous)) {
+            if (column.isBackfilled() || hasOtherValues(column, previous, columnIds)) {
                 return describeColumn(column, "was replaced, rewritten, or added with a default");
             }
             if (previous.findColumn(old -> old.number() == column.number()
@@ -183,11 +202,16 @@ public record TableIdentity(
         return ids;
     }
 
-    /** VACUUM FULL rewrites the table too. It changes only the definitions of columns with a missing value, and keeps their types. */
-    private boolean hasOtherValues(SourceColumn column, TableIdentity previous) {
+    /**
+     * A column may take the name of one that was renamed in both tables. VACUUM FULL rewrites the table too. It changes only the definitions of
+     * columns with a missing value, and keeps their types.
+     */
+    private boolean hasOtherValues(SourceColumn column, TableIdentity previous, Map<Integer, Integer> columnIds) {
         return previous.columns.stream()
                 .anyMatch(old -> old.number() != column.number()
                         ? old.name().equals(column.name())
+                                && !(columnIds.get(old.number()) instanceof Integer id
+                                        && id.equals(previous.columnIdsByNumber.get(old.number())))
                         : isRewrittenSince(previous)
                                 && old.version() != column.version()
                                 && !(old.hasMissingValue() && old.type().equals(column.type())));

@@ -67,7 +67,7 @@ public record UpstreamCheck(SourceOptions options, ClientSecrets secrets) {
         return identity != null && previous != null && previous.predatesCurrentRules() && rowChanges.isEmpty()
                 ? new Result(
                         message + "; or set checked = false; reload the table if values were omitted or changed",
-                        identity.clearPublicationVersion(),
+                        identity.markProvisional(),
                         false)
                 : new Result(message, identity, true);
     }

@@ -367,7 +367,7 @@ class UpstreamCheckTest {
     @Test
     void aSettingThatAnEarlierReleaseAcceptedNeedsNoReload() throws Exception {
         UpstreamCheck check = createCheck(Map.of());
-        TableIdentity stored = check.checkSource(TABLE).clearPublicationVersion();
+        TableIdentity stored = createLegacyIdentity(check);
         setSettings("snapshot.mode=no_data");
         UpstreamMonitor monitor = new UpstreamMonitor(check, Duration.ofMillis(200));
         Callable<String> pollError = () -> {
@@ -386,6 +386,45 @@ class UpstreamCheckTest {
         assertThat(check.inspectSource(TABLE, accepted).needsReload()).isTrue();
         executeSql("ALTER TABLE orders DROP note, ADD note text");
         assertThat(check.inspectSource(TABLE, stored).needsReload()).isTrue();
+    }
+
+    @Test
+    void anUpgradedSourceWithARefusedSettingDetectsAnAlteredPublication() throws Exception {
+        UpstreamCheck check = createCheck(Map.of());
+        TableIdentity stored = createLegacyIdentity(check);
+        setSettings("snapshot.mode=no_data");
+        TableIdentity provisional = check.inspectSource(TABLE, stored).identity();
+        executeSql("ALTER PUBLICATION dbz_publication SET (publish = 'insert')");
+        executeSql("ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, delete, truncate')");
+        UpstreamCheck.Result result = check.inspectSource(TABLE, provisional);
+        assertThat(result.problems()).contains("publication was replaced or altered");
+        assertThat(result.needsReload()).isTrue();
+    }
+
+    /** Returns an identity without a publication version, as release 0.4.0 stored it. */
+    private static TableIdentity createLegacyIdentity(UpstreamCheck check) {
+        TableIdentity identity = requireNonNull(check.checkSource(TABLE));
+        return new TableIdentity(
+                identity.fileNodesByRelation(),
+                identity.columns(),
+                identity.attachVersionsByPartition(),
+                identity.oldestTransactionId(),
+                null,
+                identity.columnIdsByNumber(),
+                false);
+    }
+
+    @Test
+    void aNewColumnMayTakeTheNameOfOneThatWasRenamedInBothTables() throws Exception {
+        UpstreamCheck check = createCheck(Map.of());
+        TableIdentity identity = check.checkSource(TABLE);
+        executeSql("ALTER TABLE orders RENAME note TO old_note; ALTER TABLE orders ADD note text");
+        TableDefinition migrated = TABLE.withColumns(List.of(
+                TABLE.columns().getFirst(),
+                new Column(2, "old_note", DataType.TEXT, true),
+                new Column(3, "note", DataType.TEXT, true)));
+        assertThat(check.inspectSource(migrated, identity).problems()).isNull();
+        assertThat(check.inspectSource(TABLE, identity).needsReload()).isTrue();
     }
 
     @Test
