@@ -50,7 +50,10 @@ public final class ClusterLoad implements AutoCloseable {
     private static final String STREAM_START = "stream start";
     private static final int SAMPLES_PER_CLASS = 30;
     private static final long START_DELAY_MICROS = 10 * Micros.SECOND;
-    private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(20);
+
+    /** The totals read whole tables, so the panels' timeout does not apply. */
+    private static final Duration TOTALS_TIMEOUT = Duration.ofMinutes(10);
 
     private final LoadBalancer cluster;
     private final SharedValues values;
@@ -78,7 +81,12 @@ public final class ClusterLoad implements AutoCloseable {
     }
 
     /** {@code latencies} has an encoded distribution for each line of the report. */
-    private record PartReport(Map<String, String> latencies, long measuredRowCount, int checkedCount, int wrongCount) {}
+    private record PartReport(
+            Map<String, String> latencies,
+            long measuredRowCount,
+            int checkedCount,
+            int wrongCount,
+            int uncheckedTableCount) {}
 
     public ClusterLoad(List<GatewayAddress> gateways, GatewayAccess access, Path stagingDirectory, Console console) {
         cluster = new LoadBalancer(gateways, access, stagingDirectory, console);
@@ -102,7 +110,7 @@ public final class ClusterLoad implements AutoCloseable {
         console.printProgress("%,d rows of history", dataset.getHistoryRowCount());
     }
 
-    /** Sends the load of {@code part}, and returns whether every checked answer was right. */
+    /** Sends the load of {@code part}, and returns whether the totals were checked and every checked answer was right. */
     public boolean runLoad(Options options, LoadPart part) throws IOException {
         History history = values.findValue(HISTORY, History.class)
                 .orElseThrow(() -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
@@ -147,6 +155,7 @@ public final class ClusterLoad implements AutoCloseable {
                 new SplittableRandom((long) options.runName.hashCode() << Integer.SIZE | part.index()).nextLong();
         Map<String, Latencies> latencies = new LinkedHashMap<>();
         List<Sample> samples;
+        int uncheckedTableCount = 0;
         AtomicLong measuredRowCount = new AtomicLong();
         Micros.sleepUntil(start);
         try (LiveIngest ingest = new LiveIngest(
@@ -198,7 +207,9 @@ public final class ClusterLoad implements AutoCloseable {
             console.printLine("Requests moved off a failed gateway: %,d", cluster.getMovedCount());
             samples = new ArrayList<>(client.getSamples());
             if (part.sendsChanges()) {
-                samples.addAll(sampleTotals(ingest, options.timeout));
+                List<Sample> totals = sampleTotals(ingest);
+                uncheckedTableCount = Table.values().length - totals.size();
+                samples.addAll(totals);
             }
         }
         console.printProgress("Checking %d answers against the model", samples.size());
@@ -206,7 +217,8 @@ public final class ClusterLoad implements AutoCloseable {
                 new LinkedHashMap<>(Maps.transformValues(latencies, Latencies::encodeText)),
                 measuredRowCount.get(),
                 samples.size(),
-                Workloads.countWrongAnswers(dataset, samples, console));
+                Workloads.countWrongAnswers(dataset, samples, console),
+                uncheckedTableCount);
     }
 
     private Map<Table, long[]> readEndOffsets(Duration timeout) {
@@ -220,14 +232,15 @@ public final class ClusterLoad implements AutoCloseable {
     }
 
     /** Queries each table's totals, so that every acknowledged change is checked, also in a run without dashboards. */
-    private List<Sample> sampleTotals(LiveIngest ingest, Duration timeout) {
+    private List<Sample> sampleTotals(LiveIngest ingest) {
         QueryClient client = new QueryClient(cluster, ingest, 0);
         for (Table table : Table.values()) {
             Panel totals =
                     Panel.create(QueryClass.AD_HOC, table, new TimeScope.AllTime(), Measure.ROW_COUNT, Measure.REVENUE);
             try {
                 client.runQuery(
-                        new Query(totals, Micros.readClock(), 0), Micros.readClock() + Micros.fromDuration(timeout));
+                        new Query(totals, Micros.readClock(), 0),
+                        Micros.readClock() + Micros.fromDuration(TOTALS_TIMEOUT));
             } catch (SonmarException e) {
                 client.getSamplingFailures().recordFailure(e);
             }
@@ -272,6 +285,12 @@ public final class ClusterLoad implements AutoCloseable {
         console.printLine("Checked %d answers at their own cuts: %d wrong", checkedCount, wrongCount);
         if (wrongCount > 0 || checkedCount == 0) {
             console.printLine("invalid: %d wrong answers of %d", wrongCount, checkedCount);
+            return false;
+        }
+        int uncheckedTableCount =
+                reports.stream().mapToInt(PartReport::uncheckedTableCount).sum();
+        if (uncheckedTableCount > 0) {
+            console.printLine("invalid: %d closing totals could not be checked", uncheckedTableCount);
             return false;
         }
         console.printLine(
