@@ -246,6 +246,11 @@ public final class WorkerClient {
         return new CacheCall(worker, request, attempt);
     }
 
+    /** Ignores a failure, because each view repeats its preload with its next checkpoint. */
+    void sendPreloads(Member worker, List<CacheRequest.Delta> preloads) {
+        var _ = startCall(worker, WorkerProtocol.PRELOAD_ROWS, preloads.toArray(CacheRequest.Delta[]::new), Attempt.FIRST);
+    }
+
     /** A request to a worker's cache that has been sent. */
     final class CacheCall {
         private final OutputLocation location;

@@ -1,4 +1,7 @@
 package com.sonmar.dispatch;
+import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
@@ -23,10 +26,14 @@ public final class WorkerPeers implements CachePeers {
     private static final int MAX_DELTA_ATTEMPTS = 40;
     private static final Duration DELTA_RETRY_DELAY = Duration.ofMillis(200);
 
+    /** A preload is for rows that are needed up to 30 s later. */
+    private static final Duration MAX_PRELOAD_DELAY = Duration.ofMillis(500);
+
     private final WorkerClient workers;
     private final WorkerDirectory directory;
     private final PeerLoads loads = new PeerLoads(System::nanoTime);
     private final CacheCaller caller;
+    private final PreloadBatcher preloads;
 
     public WorkerPeers(
             WorkerClient workers,
@@ -36,6 +43,7 @@ public final class WorkerPeers implements CachePeers {
         this.workers = workers;
         caller = new CacheCaller(workers, self, memory, localCache);
         directory = workers.getDirectory();
+        preloads = new PreloadBatcher(workers::sendPreloads, CompletableFuture.delayedExecutor(MAX_PRELOAD_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
     }
 
     /** A request that waits for rows misses them only while shards change owners, and is then divided again. */
@@ -60,6 +68,25 @@ public final class WorkerPeers implements CachePeers {
         try (DeltaFanOut fanOut = new DeltaFanOut(caller, loads, group, resultMemory)) {
             return fanOut.computeDelta(request);
         }
+    }
+
+    /** Returns the result of this worker's own part. No substitute gets the part of a lost worker. */
+    @Override
+    public CacheResult schedulePreload(CacheRequest.Delta request, MemoryBudget resultMemory) {
+        ServingGroup group = directory.getAssignment().findGroup(caller.self());
+        if (!group.isComplete(directory::isAvailable)) {
+            return CacheResult.of(CacheOutcome.COLD);
+        }
+        CacheResult result = CacheResult.of(CacheOutcome.REFRESHED);
+        for (Map.Entry<Member, List<Integer>> part : request.shards().stream().collect(Collectors.groupingBy(group::getShardOwner)).entrySet()) {
+            CacheRequest.Delta preload = request.withShards(part.getValue());
+            if (caller.isSelf(part.getKey())) {
+                result = caller.localCache().apply(preload, resultMemory);
+            } else {
+                preloads.addPreload(part.getKey(), preload);
+            }
+        }
+        return result;
     }
 
     /** One worker has all cubes of a table, so that they share their scans. */

@@ -37,6 +37,10 @@ public final class WorkerProtocol {
     public static final RpcMethod<CacheMessage, ScanPage> CALL_CACHE =
             new RpcMethod<>("worker.call-cache", CacheMessage.class, ScanPage.class);
 
+    /** From another worker of the group: deltas that read no row, and only start the loads for later ones. */
+    public static final RpcMethod<CacheRequest.Delta[], Boolean> PRELOAD_ROWS =
+            new RpcMethod<>("worker.preload-rows", CacheRequest.Delta[].class, Boolean.class);
+
     public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
     public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
     /** Returns, for each request, the number of changes of each bucket in its log ranges. */

@@ -1,4 +1,8 @@
 package com.sonmar.dispatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.Arrays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -60,6 +64,7 @@ class DeltaFanOutTest implements RpcClient {
             1, "events", List.of(new Column(1, "id", DataType.BIGINT, true)), List.of(), SHARD_COUNT, List.of(0), null);
 
     private final Map<Long, ScanPage> lastPagesByScanId = new ConcurrentHashMap<>();
+    private final BlockingQueue<CacheRequest.Delta[]> preloadBatches = new LinkedBlockingQueue<>();
     private final AtomicInteger cancelCount = new AtomicInteger();
     private final WorkerPeers peers = new WorkerPeers(
             new WorkerClient(
@@ -110,6 +115,21 @@ class DeltaFanOutTest implements RpcClient {
         assertThat(cancelCount).hasValue(1);
     }
 
+    @Test
+    void schedulesThePreloadOfEachShardOnceInBatches() {
+        long shardBitSum = 0;
+        for (int index = 0; index < 2 * PreloadBatcher.MAX_BATCH_SIZE; index++) {
+            shardBitSum += peers.schedulePreload(createDelta(LoadPolicy.NON_WAITING), new MemoryBudget(1 << 20)).summary().readRowCount();
+        }
+        long expectedSum = 2 * PreloadBatcher.MAX_BATCH_SIZE * ALL_SHARD_BITS;
+        while (shardBitSum < expectedSum) {
+            shardBitSum += Arrays.stream(Uninterruptibles.takeUninterruptibly(preloadBatches)).mapToLong(preload -> computePart(preload).summary().readRowCount()).sum();
+        }
+
+        assertThat(shardBitSum).isEqualTo(expectedSum);
+        assertThat(lastPagesByScanId).isEmpty();
+    }
+
     @Override
     public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return answerCall(address, method, request).thenApply(method.replyType()::cast);
@@ -121,6 +141,10 @@ class DeltaFanOutTest implements RpcClient {
                     List.of(), List.of(), null, computePart(message.request()).summary(), ReadCounts.NONE, 0);
             lastPagesByScanId.put(message.scanId(), page);
             return address.port() == FAULTY_PORT ? faultyWorker.apply(page) : CompletableFuture.completedFuture(page);
+        }
+        if (request instanceof CacheRequest.Delta[] preloads) {
+            preloadBatches.add(preloads);
+            return CompletableFuture.completedFuture(true);
         }
         if (method.equals(WorkerProtocol.POLL)) {
             return CompletableFuture.completedFuture(lastPagesByScanId.get(request));
@@ -144,6 +168,10 @@ class DeltaFanOutTest implements RpcClient {
     }
 
     private CacheResult computeDelta(LoadPolicy policy) {
+        return peers.computeDelta(createDelta(policy), new MemoryBudget(1 << 20));
+    }
+
+    static CacheRequest.Delta createDelta(LoadPolicy policy) {
         Positions positions = new Positions(new long[SHARD_COUNT]);
         TableCut cut = new TableCut(
                 new TableEntry(TABLE, positions.toList(), null, false), 1, new ContentVersion(0, List.of()), positions);
@@ -154,8 +182,7 @@ class DeltaFanOutTest implements RpcClient {
                 EvaluationContext.withoutCut("UTC"),
                 List.of(),
                 new FragmentOutput.Rows(List.of()));
-        return peers.computeDelta(
-                new CacheRequest.Delta(
+        return new CacheRequest.Delta(
                         cut,
                         cut.listShards(),
                         new DeltaInput.Unprepared(fragment),
@@ -164,7 +191,6 @@ class DeltaFanOutTest implements RpcClient {
                         null,
                         TimeRanges.NONE,
                         policy,
-                        Medium.MEMORY),
-                new MemoryBudget(1 << 20));
+                        Medium.MEMORY);
     }
 }

@@ -226,6 +226,7 @@ public final class WorkerNode implements RoleService {
                 request -> node.scans.start(
                         request.scanId(),
                         spills -> new ExchangeScan(request, node::readBlocks).runScan(node.resources, spills)));
+        node.registerWork(WorkerProtocol.PRELOAD_ROWS, preloads -> CompletableFuture.supplyAsync(() -> node.preloadRows(preloads), node.threads));
         node.registerWork(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
         node.registerWork(WorkerProtocol.POLL, node.scans::poll);
         node.registerWork(WorkerProtocol.COUNT_CHANGES, node::countChanges);
@@ -319,6 +320,13 @@ public final class WorkerNode implements RoleService {
                     .increment();
         }
         return result;
+    }
+
+    private boolean preloadRows(CacheRequest.Delta[] preloads) {
+        try (MemoryBudget memory = cache.createBudget()) {
+            Arrays.stream(preloads).forEach(preload -> callCache(preload, memory));
+        }
+        return true;
     }
 
     /** Returns the output of a scan for cubes, which has to fit in memory. */

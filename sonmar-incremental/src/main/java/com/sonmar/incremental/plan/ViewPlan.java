@@ -108,6 +108,13 @@ public record ViewPlan(
                         createStateFragment(panel.getTemplate().fragment().stages())));
     }
 
+    /** Returns an input with only the columns and the bounds of the fragment, for a delta that reads no row. */
+    public DeltaInput createPreloadInput() {
+        Fragment fragment = getFragment();
+        return new DeltaInput.Unprepared(new Fragment(
+                fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), List.of(), new FragmentOutput.Rows(List.of())));
+    }
+
     /** Returns {@code fragment}, which has this plan's stages, without the time comparisons that all rows within {@link TimeConditions#times} pass. */
     public Fragment omitWindow(Fragment fragment) {
         if (fragment.stages().isEmpty() || !(fragment.stages().getFirst() instanceof Stage.Filter filter)) {

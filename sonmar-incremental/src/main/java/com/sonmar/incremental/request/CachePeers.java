@@ -9,6 +9,11 @@ public interface CachePeers {
     /** Divides {@code request} among the shard owners of this worker's serving group, and adds their results. */
     CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory);
 
+    /** Like {@link #computeDelta} for a request that reads no row. Other workers may get it later, or never. */
+    default CacheResult schedulePreload(CacheRequest.Delta request, MemoryBudget memory) {
+        return computeDelta(request, memory);
+    }
+
     CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory);
 
     /** Runs {@code scan} on the scan pool, ahead of long queries. */

@@ -219,10 +219,18 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
             CacheRequest.@Nullable Removal removal,
             LoadPolicy policy,
             MemoryBudget memory) {
+        return peers.computeDelta(createRequest(target, input, windows, removal, policy), memory);
+    }
+
+    private static CacheRequest.Delta createRequest(
+            IncrementalView.Version target,
+            DeltaInput input,
+            List<ChangeWindow> windows,
+            CacheRequest.@Nullable Removal removal,
+            LoadPolicy policy) {
         TimeConditions conditions = target.plan().conditions();
         TimeRanges added = windows.stream().map(ChangeWindow::times).reduce(conditions.times(), TimeRanges::subtract);
-        return peers.computeDelta(
-                new CacheRequest.Delta(
+        return new CacheRequest.Delta(
                         target.cut(),
                         target.cut().listShards(),
                         input,
@@ -231,21 +239,30 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
                         removal,
                         conditions.findUpcomingTimes(target.cut().getDefinition()),
                         policy,
-                        Medium.MEMORY),
-                memory);
+                        Medium.MEMORY);
     }
 
     /** Starts to load the rows that the next steps from {@code version} would read. The delta is empty. */
     CacheResult preloadRows(IncrementalView.Version version) {
         try (MemoryBudget memory = pool.createBudget()) {
-            return requestDelta(
-                    version,
-                    List.of(new ChangeWindow(
-                            version.plan().conditions().times(), version.cut().positions())),
-                    null,
-                    LoadPolicy.NON_WAITING,
-                    memory);
+            return peers.computeDelta(createPreload(version), memory);
         }
+    }
+
+    /** Like {@link #preloadRows}, but does not wait for other workers. */
+    CacheResult schedulePreload(IncrementalView.Version version) {
+        try (MemoryBudget memory = pool.createBudget()) {
+            return peers.schedulePreload(createPreload(version), memory);
+        }
+    }
+
+    private static CacheRequest.Delta createPreload(IncrementalView.Version version) {
+        return createRequest(
+                version,
+                version.plan().createPreloadInput(),
+                List.of(new ChangeWindow(version.plan().conditions().times(), version.cut().positions())),
+                null,
+                LoadPolicy.NON_WAITING);
     }
 
     /** Makes {@code table}, with {@code delta}, the state of the locked {@code view}. The result has no batches. */

@@ -226,7 +226,7 @@ public final class Views {
                     .ifPresent(view -> standbySteps.stepView(view, version));
         }
         storeView(version, checkpoint.states(), IncrementalView.Usage.STANDBY);
-        return stepper.preloadRows(version);
+        return stepper.schedulePreload(version);
     }
 
     /** Enables {@link StandbySteps} while {@code action} runs. */
