@@ -83,7 +83,8 @@ public final class Coordinator implements AutoCloseable {
                 metadata.getClock(),
                 settings.get(MetadataSettings.CUT_RETENTION),
                 settings.get(CoordinatorSettings.MAX_BATCH_DELAY));
-        workers = new WorkerClient(rpc, metadata.getMembership(), settings);
+        workers = new WorkerClient(
+                rpc, metadata.getMembership(), metadata.getClusterInfo().shardCount(), settings);
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
         this.memory = memory;
         userLimits = new UserLimits(settings);

@@ -2,6 +2,7 @@ package com.sonmar.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.metadata.Member;
@@ -34,10 +35,14 @@ public final class ServingGroup {
     private final boolean isWarm;
 
     /** {@code reports} are those of the group's workers, also of those that are no longer among {@code plannedMembers}. */
-    ServingGroup(List<Member> plannedMembers, Map<Member, WorkerStatuses.Report> reports, int groupCount) {
+    ServingGroup(
+            List<Member> plannedMembers,
+            Map<Member, WorkerStatuses.Report> reports,
+            int groupCount,
+            int logShardCount) {
         this.plannedMembers = plannedMembers;
         this.reports = reports;
-        plannedOwners = assignShards(plannedMembers, groupCount);
+        plannedOwners = assignShards(plannedMembers, groupCount, logShardCount);
         List<Member> holders = reports.keySet().stream()
                 .sorted(Comparator.comparing(Member::name))
                 .toList();
@@ -143,7 +148,7 @@ public final class ServingGroup {
     }
 
     /** Divides the shards evenly, by rendezvous hashing as far as that allows, so that few tails move when a worker joins or leaves. */
-    private static List<Member> assignShards(List<Member> group, int groupCount) {
+    private static List<Member> assignShards(List<Member> group, int groupCount, int logShardCount) {
         Map<Member, Integer> workerIds = Maps.toMap(group, worker -> computeWorkerId(worker, group, groupCount));
         record Choice(int shard, Member worker) {}
         List<Choice> choices = IntStream.range(0, MAX_SIZE)
@@ -154,7 +159,7 @@ public final class ServingGroup {
                 .toList();
         Map<Integer, Member> owners = new TreeMap<>();
         // A table with few buckets, or a cluster with few shards, uses only the first ones.
-        for (int shardCount = 2; shardCount <= MAX_SIZE; shardCount *= 2) {
+        for (int shardCount : ImmutableSortedSet.of(2, 4, 8, MAX_SIZE, Math.min(logShardCount, MAX_SIZE))) {
             for (int maxCount = shardCount / group.size(); owners.size() < shardCount; maxCount++) {
                 for (Choice choice : choices) {
                     if (choice.shard < shardCount && Collections.frequency(owners.values(), choice.worker) < maxCount) {

@@ -48,6 +48,7 @@ public final class WorkerAssignment {
             List<Member> workers,
             Map<Member, WorkerStatuses.Report> reports,
             Predicate<Member> isResponsive,
+            int shardCount,
             Settings settings) {
         this.workers = workers;
         this.isResponsive = isResponsive;
@@ -60,7 +61,8 @@ public final class WorkerAssignment {
                                 members,
                                 ImmutableMap.copyOf(Maps.filterKeys(
                                         reports, worker -> getGroupNumber(worker, groupCount) == number)),
-                                groupCount)));
+                                groupCount,
+                                shardCount)));
         plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())

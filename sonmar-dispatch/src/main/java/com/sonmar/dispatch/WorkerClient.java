@@ -69,13 +69,14 @@ public final class WorkerClient {
     private final Duration workerTimeout;
     private final Duration retryTimeout;
 
-    public WorkerClient(RpcClient rpc, Membership membership, Settings settings) {
+    public WorkerClient(RpcClient rpc, Membership membership, int shardCount, Settings settings) {
         this.rpc = rpc;
         workerTimeout = settings.get(DispatchSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
 
         directory = new WorkerDirectory(
                 membership,
+                shardCount,
                 settings,
                 this::probeWorker,
                 new WorkerStatuses(
@@ -248,7 +249,8 @@ public final class WorkerClient {
 
     /** Ignores a failure, because each view repeats its preload with its next checkpoint. */
     void sendPreloads(Member worker, List<CacheRequest.Delta> preloads) {
-        var _ = startCall(worker, WorkerProtocol.PRELOAD_ROWS, preloads.toArray(CacheRequest.Delta[]::new), Attempt.FIRST);
+        var _ = startCall(
+                worker, WorkerProtocol.PRELOAD_ROWS, preloads.toArray(CacheRequest.Delta[]::new), Attempt.FIRST);
     }
 
     /** A request to a worker's cache that has been sent. */

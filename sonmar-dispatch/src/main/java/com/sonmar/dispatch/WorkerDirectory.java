@@ -24,6 +24,7 @@ final class WorkerDirectory {
     private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Membership membership;
+    private final int shardCount;
     private final Settings settings;
     private final Duration timeout;
     private final WorkerStatuses statuses;
@@ -38,6 +39,7 @@ final class WorkerDirectory {
     /** {@code probe} completes with whether the worker has replied. */
     WorkerDirectory(
             Membership membership,
+            int shardCount,
             Settings settings,
             Function<Member, CompletableFuture<Boolean>> probe,
             WorkerStatuses statuses) {
@@ -52,6 +54,7 @@ final class WorkerDirectory {
                 }),
                 System::nanoTime);
         this.membership = membership;
+        this.shardCount = shardCount;
         this.settings = settings;
         timeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
         // Only the first read of a role needs the metadata, which may be unavailable at the first scan.
@@ -75,7 +78,7 @@ final class WorkerDirectory {
                         ? current.getPlannedWorkers()
                         : WorkerAssignment.listPlannedWorkers(workers, settings));
         if (current == null || !current.hasWorkers(workers) || !current.hasReports(reports)) {
-            current = new WorkerAssignment(workers, reports, this::isResponsive, settings);
+            current = new WorkerAssignment(workers, reports, this::isResponsive, shardCount, settings);
             assignment = current;
         }
         return current;

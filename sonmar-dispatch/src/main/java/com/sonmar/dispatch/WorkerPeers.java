@@ -1,7 +1,4 @@
 package com.sonmar.dispatch;
-import java.util.stream.Collectors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
@@ -19,7 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /** Connects a worker's cache to those of the other serving workers. Thread-safe. */
 public final class WorkerPeers implements CachePeers {
@@ -43,7 +43,10 @@ public final class WorkerPeers implements CachePeers {
         this.workers = workers;
         caller = new CacheCaller(workers, self, memory, localCache);
         directory = workers.getDirectory();
-        preloads = new PreloadBatcher(workers::sendPreloads, CompletableFuture.delayedExecutor(MAX_PRELOAD_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+        preloads = new PreloadBatcher(
+                workers::sendPreloads,
+                CompletableFuture.delayedExecutor(
+                        MAX_PRELOAD_DELAY.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread));
     }
 
     /** A request that waits for rows misses them only while shards change owners, and is then divided again. */
@@ -78,7 +81,9 @@ public final class WorkerPeers implements CachePeers {
             return CacheResult.of(CacheOutcome.COLD);
         }
         CacheResult result = CacheResult.of(CacheOutcome.REFRESHED);
-        for (Map.Entry<Member, List<Integer>> part : request.shards().stream().collect(Collectors.groupingBy(group::getShardOwner)).entrySet()) {
+        for (Map.Entry<Member, List<Integer>> part : request.shards().stream()
+                .collect(Collectors.groupingBy(group::getShardOwner))
+                .entrySet()) {
             CacheRequest.Delta preload = request.withShards(part.getValue());
             if (caller.isSelf(part.getKey())) {
                 result = caller.localCache().apply(preload, resultMemory);

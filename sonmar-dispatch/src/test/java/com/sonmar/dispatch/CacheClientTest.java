@@ -69,6 +69,7 @@ class CacheClientTest implements RpcClient {
                     this,
                     Reflection.newProxy(
                             Membership.class, (_, _, arguments) -> arguments[0] == Role.WORKER ? WORKERS : List.of()),
+                    ServingGroup.MAX_SIZE,
                     Settings.DEFAULTS),
             new EarlyHedges(new Ticker() {
                 @Override

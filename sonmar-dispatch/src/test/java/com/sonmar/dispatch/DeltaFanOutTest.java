@@ -1,13 +1,10 @@
 package com.sonmar.dispatch;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.Arrays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.archive.ContentVersion;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -40,10 +37,13 @@ import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -71,6 +71,7 @@ class DeltaFanOutTest implements RpcClient {
                     this,
                     Reflection.newProxy(
                             Membership.class, (_, _, arguments) -> arguments[0] == Role.WORKER ? WORKERS : List.of()),
+                    ServingGroup.MAX_SIZE,
                     new Settings(Map.of("cache.replica-count", "1"))),
             WORKERS.getFirst(),
             new MemoryPool(1 << 24, 1 << 20, null),
@@ -119,11 +120,15 @@ class DeltaFanOutTest implements RpcClient {
     void schedulesThePreloadOfEachShardOnceInBatches() {
         long shardBitSum = 0;
         for (int index = 0; index < 2 * PreloadBatcher.MAX_BATCH_SIZE; index++) {
-            shardBitSum += peers.schedulePreload(createDelta(LoadPolicy.NON_WAITING), new MemoryBudget(1 << 20)).summary().readRowCount();
+            shardBitSum += peers.schedulePreload(createDelta(LoadPolicy.NON_WAITING), new MemoryBudget(1 << 20))
+                    .summary()
+                    .readRowCount();
         }
         long expectedSum = 2 * PreloadBatcher.MAX_BATCH_SIZE * ALL_SHARD_BITS;
         while (shardBitSum < expectedSum) {
-            shardBitSum += Arrays.stream(Uninterruptibles.takeUninterruptibly(preloadBatches)).mapToLong(preload -> computePart(preload).summary().readRowCount()).sum();
+            shardBitSum += Arrays.stream(Uninterruptibles.takeUninterruptibly(preloadBatches))
+                    .mapToLong(preload -> computePart(preload).summary().readRowCount())
+                    .sum();
         }
 
         assertThat(shardBitSum).isEqualTo(expectedSum);
@@ -183,14 +188,14 @@ class DeltaFanOutTest implements RpcClient {
                 List.of(),
                 new FragmentOutput.Rows(List.of()));
         return new CacheRequest.Delta(
-                        cut,
-                        cut.listShards(),
-                        new DeltaInput.Unprepared(fragment),
-                        List.of(),
-                        TimeRanges.ALL,
-                        null,
-                        TimeRanges.NONE,
-                        policy,
-                        Medium.MEMORY);
+                cut,
+                cut.listShards(),
+                new DeltaInput.Unprepared(fragment),
+                List.of(),
+                TimeRanges.ALL,
+                null,
+                TimeRanges.NONE,
+                policy,
+                Medium.MEMORY);
     }
 }

@@ -69,6 +69,24 @@ class WorkerAssignmentTest {
     }
 
     @Test
+    void groupDividesAnyShardCountEvenly() {
+        Settings settings = new Settings(Map.of("cache.replica-count", "1", "cache.worker-count", "16"));
+        for (int workerCount = 1; workerCount <= ServingGroup.MAX_SIZE; workerCount++) {
+            List<Member> workers = createNumberedWorkers(workerCount);
+            for (int shardCount = 1; shardCount <= ServingGroup.MAX_SIZE; shardCount++) {
+                ServingGroup group = new WorkerAssignment(workers, Map.of(), _ -> true, shardCount, settings)
+                        .findGroup(workers.getFirst());
+                Map<Member, Long> shardCounts = IntStream.range(0, shardCount)
+                        .boxed()
+                        .collect(Collectors.groupingBy(group::getShardOwner, Collectors.counting()));
+                assertThat(Collections.max(shardCounts.values()))
+                        .as("%d shards on %d workers", shardCount, workerCount)
+                        .isEqualTo(Math.ceilDiv(shardCount, workerCount));
+            }
+        }
+    }
+
+    @Test
     void lossOfAWorkerLeavesTheOtherGroupUnchangedAndInCharge() {
         List<Member> workers = createWorkers(6);
         Member lost = workers.getFirst();
@@ -98,7 +116,10 @@ class WorkerAssignmentTest {
         reports.remove(workers.getFirst());
         Member survivor = workers.get(2);
         long lateNanos = Duration.ofHours(1).toNanos();
-        assertThat(countGroupViews(new WorkerAssignment(remaining, reports, _ -> true, DEFAULTS), survivor, lateNanos))
+        assertThat(countGroupViews(
+                        new WorkerAssignment(remaining, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS),
+                        survivor,
+                        lateNanos))
                 .isZero();
         assertThat(countGroupViews(createWarmAssignment(remaining, DEFAULTS), survivor, lateNanos))
                 .isPositive();
@@ -110,7 +131,7 @@ class WorkerAssignmentTest {
         Member returned = workers.getFirst();
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.remove(returned);
-        WorkerAssignment cold = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
+        WorkerAssignment cold = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
         assertThat(countGroupViews(cold, returned, Duration.ofHours(1).toNanos()))
                 .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
@@ -124,7 +145,7 @@ class WorkerAssignmentTest {
         Member returned = workers.getFirst();
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.computeIfPresent(returned, (_, report) -> new WorkerStatuses.Report(report.status(), 0));
-        WorkerAssignment warm = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
+        WorkerAssignment warm = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
         long finalViewCount = countGroupViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
         long rampNanos = ServingGroup.RAMP_PERIOD.toNanos();
         assertThat(countGroupViews(warm, returned, rampNanos / 2))
@@ -137,7 +158,11 @@ class WorkerAssignmentTest {
         List<Member> workers = createWorkers(4);
         Member paused = workers.getFirst();
         WorkerAssignment assignment = new WorkerAssignment(
-                workers, createReports(workers, DEFAULTS), worker -> !worker.equals(paused), DEFAULTS);
+                workers,
+                createReports(workers, DEFAULTS),
+                worker -> !worker.equals(paused),
+                ServingGroup.MAX_SIZE,
+                DEFAULTS);
         assertThat(countGroupViews(assignment, paused, 0)).isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
             assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(paused);
@@ -153,7 +178,11 @@ class WorkerAssignmentTest {
     void formerOwnersServeUntilThePlannedOnesAreWarm(int workerCount) {
         WorkerAssignment before = createWarmAssignment(createWorkers(4), DEFAULTS);
         WorkerAssignment after = new WorkerAssignment(
-                createWorkers(workerCount), createReports(createWorkers(4), DEFAULTS), _ -> true, DEFAULTS);
+                createWorkers(workerCount),
+                createReports(createWorkers(4), DEFAULTS),
+                _ -> true,
+                ServingGroup.MAX_SIZE,
+                DEFAULTS);
         for (int key = 0; key < 64; key++) {
             assertThat(after.listViewOwners(key, _ -> true, 0)).isEqualTo(before.listViewOwners(key, _ -> true, 0));
             for (Member worker : createWorkers(2)) {
@@ -180,7 +209,7 @@ class WorkerAssignmentTest {
                 .isEmpty();
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.remove(workers.get(1));
-        WorkerAssignment loading = new WorkerAssignment(workers, reports, _ -> true, DEFAULTS);
+        WorkerAssignment loading = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
         assertThat(loading.getReplicas(workers.getFirst())).isEmpty();
         assertThat(loading.getReplicas(workers.get(1))).isEmpty();
         assertThat(loading.getReplicas(workers.get(2))).containsExactly(workers.get(3));
@@ -193,12 +222,13 @@ class WorkerAssignmentTest {
     }
 
     private static WorkerAssignment createWarmAssignment(List<Member> workers, Settings settings) {
-        return new WorkerAssignment(workers, createReports(workers, settings), _ -> true, settings);
+        return new WorkerAssignment(
+                workers, createReports(workers, settings), _ -> true, ServingGroup.MAX_SIZE, settings);
     }
 
     /** Returns the reports of workers that have long held their planned shards. */
     private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, Settings settings) {
-        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, settings);
+        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, ServingGroup.MAX_SIZE, settings);
         return new HashMap<>(Maps.toMap(
                 workers,
                 worker -> new WorkerStatuses.Report(

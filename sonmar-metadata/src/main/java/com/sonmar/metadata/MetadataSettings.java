@@ -24,7 +24,11 @@ public final class MetadataSettings {
     public static final Setting<Duration> REQUEST_TIMEOUT =
             Setting.ofDuration("metadata.request-timeout", "20s", "How long a metadata operation waits for a quorum.");
     public static final Setting<Integer> SHARD_COUNT = Setting.ofInteger(
-            "log.shards", 16, 1, 256, "Number of log shards. It is fixed when the cluster is first started.");
+            "log.shards",
+            16,
+            1,
+            256,
+            "Number of log shards. It is fixed when the cluster is first started. Up to 16 shards divide evenly among the workers of a serving group whose size divides their number.");
     public static final Setting<Duration> CUT_RETENTION =
             Setting.ofDuration("cut.retention", "1h", "How long a cut stays readable, at least, after it was taken.");
 

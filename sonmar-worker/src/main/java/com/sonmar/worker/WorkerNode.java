@@ -158,7 +158,8 @@ public final class WorkerNode implements RoleService {
                 MemoryPool.create(settings, context.dataDirectory()),
                 false);
 
-        workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
+        workers = new WorkerClient(
+                context.rpcClient(), context.metadata().getMembership(), log.getShardCount(), settings);
         probes = new DependencyProbes(context, log, store, memory, workers::getAssignment);
         isolation = new IsolationMonitor(probes, System::nanoTime);
         ChangeReader changes = new ChangeReader(archive, tails, archiveReader, columnCache, locator);
@@ -226,7 +227,9 @@ public final class WorkerNode implements RoleService {
                 request -> node.scans.start(
                         request.scanId(),
                         spills -> new ExchangeScan(request, node::readBlocks).runScan(node.resources, spills)));
-        node.registerWork(WorkerProtocol.PRELOAD_ROWS, preloads -> CompletableFuture.supplyAsync(() -> node.preloadRows(preloads), node.threads));
+        node.registerWork(
+                WorkerProtocol.PRELOAD_ROWS,
+                preloads -> CompletableFuture.supplyAsync(() -> node.preloadRows(preloads), node.threads));
         node.registerWork(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
         node.registerWork(WorkerProtocol.POLL, node.scans::poll);
         node.registerWork(WorkerProtocol.COUNT_CHANGES, node::countChanges);

@@ -112,7 +112,12 @@ public record ViewPlan(
     public DeltaInput createPreloadInput() {
         Fragment fragment = getFragment();
         return new DeltaInput.Unprepared(new Fragment(
-                fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), List.of(), new FragmentOutput.Rows(List.of())));
+                fragment.table(),
+                fragment.columns(),
+                fragment.bounds(),
+                fragment.context(),
+                List.of(),
+                new FragmentOutput.Rows(List.of())));
     }
 
     /** Returns {@code fragment}, which has this plan's stages, without the time comparisons that all rows within {@link TimeConditions#times} pass. */

@@ -231,15 +231,15 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
         TimeConditions conditions = target.plan().conditions();
         TimeRanges added = windows.stream().map(ChangeWindow::times).reduce(conditions.times(), TimeRanges::subtract);
         return new CacheRequest.Delta(
-                        target.cut(),
-                        target.cut().listShards(),
-                        input,
-                        windows,
-                        added,
-                        removal,
-                        conditions.findUpcomingTimes(target.cut().getDefinition()),
-                        policy,
-                        Medium.MEMORY);
+                target.cut(),
+                target.cut().listShards(),
+                input,
+                windows,
+                added,
+                removal,
+                conditions.findUpcomingTimes(target.cut().getDefinition()),
+                policy,
+                Medium.MEMORY);
     }
 
     /** Starts to load the rows that the next steps from {@code version} would read. The delta is empty. */
@@ -260,7 +260,8 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
         return createRequest(
                 version,
                 version.plan().createPreloadInput(),
-                List.of(new ChangeWindow(version.plan().conditions().times(), version.cut().positions())),
+                List.of(new ChangeWindow(
+                        version.plan().conditions().times(), version.cut().positions())),
                 null,
                 LoadPolicy.NON_WAITING);
     }
