@@ -46,7 +46,7 @@ final class ChangeTracker {
         minSequence = IntStream.of(droppedSequences).reduce(minSequence, Math::max);
         droppedStates = table.selectStates(dropped);
         droppedSequences = IntStream.of(dropped).map(this::getSequence).toArray();
-        int[] newSequences = new int[keptGroups.length];
+        int[] newSequences = new int[IntStream.of(newGroups).max().orElse(-1) + 1];
         for (int index = 0; index < keptGroups.length; index++) {
             newSequences[newGroups[index]] = getSequence(keptGroups[index]);
         }

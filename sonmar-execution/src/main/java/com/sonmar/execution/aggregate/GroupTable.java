@@ -1,15 +1,23 @@
 package com.sonmar.execution.aggregate;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.execution.key.DistinctRows;
 import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.AggregateCall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregate states of a set of groups: the merge and final steps of an aggregation. A batch of partial states has
@@ -20,7 +28,21 @@ public final class GroupTable {
     /** A smaller first batch suggests a table in which hashing costs little. */
     private static final int MIN_DEPENDENCY_ROW_COUNT = 256;
 
+    /** A smaller index fits the CPU cache. */
+    private static final int MIN_DIRECT_GROUP_COUNT = 1 << 12;
+
+    /** What the index and the key column take for an integer key, at least. */
+    private static final int INDEXED_KEY_BYTES = 16;
+
     private final List<DataType> keyTypes;
+    private final List<AggregateCall> aggregates;
+
+    /**
+     * Unless null, each key of the range is a group, which needs no index and no stored key, and is empty until it has rows. The
+     * indexed groups follow them.
+     */
+    private final @Nullable KeyRange directKeys;
+
     private final List<KeyColumn> keyColumns = new ArrayList<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
     private int[] groups = {};
@@ -33,7 +55,13 @@ public final class GroupTable {
 
     /** The aggregates are neither DISTINCT nor ordered-set. Without keys, the table always has exactly one group. */
     public GroupTable(List<DataType> keyTypes, List<AggregateCall> aggregates) {
+        this(keyTypes, aggregates, null);
+    }
+
+    private GroupTable(List<DataType> keyTypes, List<AggregateCall> aggregates, @Nullable KeyRange directKeys) {
         this.keyTypes = keyTypes;
+        this.aggregates = aggregates;
+        this.directKeys = directKeys;
         index = new GroupIndex(keyTypes);
         keyTypes.forEach(type -> keyColumns.add(KeyColumn.create(type)));
         aggregates.forEach(call -> accumulators.add(Accumulators.create(call)));
@@ -77,6 +105,9 @@ public final class GroupTable {
 
     /** Returns the partial states, in no particular order. Later changes to the table do not affect the batch. */
     public Batch getStates() {
+        if (directKeys != null) {
+            return selectStates(listGroups());
+        }
         List<Vector> columns = buildKeys();
         accumulators.forEach(accumulator -> columns.addAll(accumulator.getStates()));
         return new Batch(columns, groupCount);
@@ -84,6 +115,7 @@ public final class GroupTable {
 
     /** Returns the keys and then the aggregates' results, in no particular order. */
     public Batch getResults() {
+        checkState(directKeys == null, "a table with direct keys has only states");
         List<Vector> columns = buildKeys();
         accumulators.forEach(accumulator -> columns.add(accumulator.getResults()));
         return new Batch(columns, groupCount);
@@ -96,6 +128,95 @@ public final class GroupTable {
 
     public int getGroupCount() {
         return groupCount;
+    }
+
+    /**
+     * Returns a table with the same states that addresses them by key, if it takes at most {@code maxSlotsPerGroup} times as many groups
+     * and {@code reserver} accepts the size of both tables; otherwise this one. Only {@link #getStates} and {@link StateSlices} can read it.
+     */
+    public GroupTable convertToDirectKeys(int maxSlotsPerGroup, LongPredicate reserver) {
+        if (directKeys != null
+                || !(findKeyRange(null) instanceof KeyRange range)
+                || range.keyCount() > (long) maxSlotsPerGroup * groupCount
+                || !reserver.test(getSizeInBytes() + estimateStateBytes(range.keyCount()))) {
+            return this;
+        }
+        GroupTable converted = createTable(range);
+        new StateSlices(this, StateSlices.MAX_BATCH_BYTES).forEach(converted::mergeStates);
+        return converted;
+    }
+
+    GroupTable createTable(@Nullable KeyRange range) {
+        return new GroupTable(keyTypes, aggregates, range);
+    }
+
+    /** Returns the range of the keys of {@code selectedGroups}, if they take less memory as direct keys. */
+    @Nullable
+    KeyRange findCompactKeyRange(int[] selectedGroups) {
+        return findKeyRange(selectedGroups) instanceof KeyRange range
+                        && estimateStateBytes(range.keyCount()) <= estimateIndexedBytes(selectedGroups.length)
+                ? range
+                : null;
+    }
+
+    /**
+     * Returns the number of groups other than {@code nonemptyGroups}, which ascend. Direct ones count only if an index would halve
+     * their memory.
+     */
+    int countRemovableGroups(int[] nonemptyGroups) {
+        int directCount = getDirectGroupCount();
+        int usedCount =
+                BinarySearch.findPartitionPoint(0, nonemptyGroups.length, row -> nonemptyGroups[row] < directCount);
+        boolean isSparse = estimateStateBytes(directCount) > 2 * estimateIndexedBytes(usedCount);
+        return groupCount - nonemptyGroups.length - (isSparse ? 0 : directCount - usedCount);
+    }
+
+    /** Estimates the size of a table of {@code count} groups that are not direct. */
+    long estimateIndexedBytes(int count) {
+        return directKeys == null
+                ? getSizeInBytes() * count / Math.max(1, groupCount)
+                : estimateStateBytes(count) + (long) INDEXED_KEY_BYTES * count;
+    }
+
+    /** Returns all groups but the empty direct ones, in ascending order. */
+    int[] listGroups() {
+        int directCount = getDirectGroupCount();
+        int[] listed = new int[groupCount];
+        int count = 0;
+        if (directCount > 0) {
+            long[] rowCounts = ((CountAccumulator)
+                            accumulators.get(aggregates.indexOf(RetractableAggregation.COUNT_ROWS)))
+                    .getCounts();
+            for (int group = 0; group < directCount; group++) {
+                listed[count] = group;
+                count += (int) ((rowCounts[group] | -rowCounts[group]) >>> (Long.SIZE - 1));
+            }
+        }
+        for (int group = directCount; group < groupCount; group++) {
+            listed[count++] = group;
+        }
+        return count == groupCount ? listed : Arrays.copyOf(listed, count);
+    }
+
+    /** {@code selectedGroups} is null for all groups. Only {@code count(*)} can tell which direct groups are empty. */
+    private @Nullable KeyRange findKeyRange(int @Nullable [] selectedGroups) {
+        return (selectedGroups == null ? groupCount : selectedGroups.length) >= MIN_DIRECT_GROUP_COUNT
+                        && keyTypes.size() == 1
+                        && keyTypes.getFirst().getRepresentation() == Representation.LONG
+                        && aggregates.contains(RetractableAggregation.COUNT_ROWS)
+                ? KeyRange.encloseKeys(
+                        (LongVector) (selectedGroups == null ? buildKeys() : selectKeys(selectedGroups)).getFirst())
+                : null;
+    }
+
+    private long estimateStateBytes(int count) {
+        long stateBytes =
+                accumulators.stream().mapToLong(Accumulator::getSizeInBytes).sum();
+        return stateBytes * count / Math.max(1, groupCount);
+    }
+
+    private int getDirectGroupCount() {
+        return directKeys == null ? 0 : directKeys.keyCount();
     }
 
     public long getSizeInBytes() {
@@ -139,6 +260,21 @@ public final class GroupTable {
     }
 
     private void lookUpGroups(Batch keys, int[] rowGroups) {
+        if (directKeys == null) {
+            lookUpIndexedGroups(keys, rowGroups);
+            return;
+        }
+        int[] outsideRows = directKeys.findGroups((LongVector) keys.getColumn(0), rowGroups);
+        if (outsideRows.length > 0) {
+            int[] indexedGroups = new int[outsideRows.length];
+            addGroups(keys.select(outsideRows, outsideRows.length), indexedGroups);
+            for (int row = 0; row < outsideRows.length; row++) {
+                rowGroups[outsideRows[row]] = directKeys.keyCount() + indexedGroups[row];
+            }
+        }
+    }
+
+    private void lookUpIndexedGroups(Batch keys, int[] rowGroups) {
         // A column that keeps the least value would keep that of a row which turns out to be in another group.
         if (groupCount == 0
                 && keyTypes.size() > 1
@@ -164,11 +300,11 @@ public final class GroupTable {
 
     private void addGroups(Batch keys, int[] rowGroups) {
         index.addAll(keys, rowGroups);
-        if (index.size() > groupCount) {
+        if (getDirectGroupCount() + index.size() > groupCount) {
             updateGroupCount();
         }
         for (int column = 0; column < keyColumns.size(); column++) {
-            keyColumns.get(column).addKeys(rowGroups, keys.getColumn(column), groupCount);
+            keyColumns.get(column).addKeys(rowGroups, keys.getColumn(column), index.size());
         }
     }
 
@@ -187,7 +323,9 @@ public final class GroupTable {
     /** Returns a mutable list of the key columns of {@code selectedGroups}, which ascend. */
     List<Vector> selectKeys(int[] selectedGroups) {
         List<Vector> columns = buildKeys();
-        if (selectedGroups.length < groupCount) {
+        if (directKeys != null) {
+            columns.set(0, directKeys.createKeys(selectedGroups, (LongVector) columns.getFirst()));
+        } else if (selectedGroups.length < groupCount) {
             columns.replaceAll(column -> column.select(selectedGroups, selectedGroups.length));
         }
         return columns;
@@ -198,7 +336,7 @@ public final class GroupTable {
     }
 
     private void updateGroupCount() {
-        groupCount = index.size();
+        groupCount = getDirectGroupCount() + index.size();
         accumulators.forEach(accumulator -> accumulator.setGroupCount(groupCount));
     }
 

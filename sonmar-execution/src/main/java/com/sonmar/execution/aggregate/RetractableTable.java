@@ -32,6 +32,9 @@ public final class RetractableTable {
     private GroupTable table;
     private int emptyGroupCount;
 
+    /** The size of the table when its layout was last chosen. */
+    private int examinedGroupCount;
+
     /** Null until changes are first read. */
     private @Nullable ChangeTracker changeTracker;
 
@@ -178,17 +181,20 @@ public final class RetractableTable {
      */
     public void dropEmptyGroups(LongConsumer reserver) {
         int maxEmptyCount = table.getGroupCount() / GROUPS_PER_EMPTY_GROUP;
-        if (emptyGroupCount <= maxEmptyCount) {
+        boolean hasGrown = table.getGroupCount() > examinedGroupCount + examinedGroupCount / 4;
+        if (emptyGroupCount <= maxEmptyCount && !hasGrown) {
             return;
         }
         // The count includes groups that have gained rows again.
         int[] groups = findNonemptyGroups();
-        emptyGroupCount = table.getGroupCount() - groups.length;
-        if (emptyGroupCount > maxEmptyCount / 2) {
-            reserver.accept(estimateTableBytes(groups));
+        emptyGroupCount = table.countRemovableGroups(groups);
+        boolean isSparse = emptyGroupCount > maxEmptyCount / 2;
+        KeyRange range = isSparse || hasGrown ? table.findCompactKeyRange(groups) : null;
+        if (isSparse || range != null) {
+            reserver.accept(table.estimateIndexedBytes(groups.length));
             GroupTable previous = table;
-            table = aggregation.createGroupTable();
-            table.setExpectedGroupCount(groups.length);
+            table = previous.createTable(range);
+            table.setExpectedGroupCount(range == null ? groups.length : 0);
             // A table need not number new groups in the order of their rows.
             IntBuffer newGroups = IntBuffer.allocate(groups.length);
             new StateSlices(previous, groups, StateSlices.MAX_BATCH_BYTES).forEach(states -> {
@@ -200,14 +206,15 @@ public final class RetractableTable {
             }
             emptyGroupCount = 0;
             if (summary != null) {
-                summary.renumberPairs(groups.length);
+                summary.renumberPairs(newGroups.array());
             }
         }
+        examinedGroupCount = table.getGroupCount();
     }
 
     /** States that are boxed in a batch are larger than in the table, so a sample is measured. */
     private long estimateBatchBytes(int[] groups, ToLongFunction<int[]> sampleMeasurer) {
-        long tableBytes = estimateTableBytes(groups);
+        long tableBytes = table.estimateIndexedBytes(groups.length);
         if (tableBytes < MIN_SAMPLED_BYTES) {
             return tableBytes;
         }
@@ -216,10 +223,6 @@ public final class RetractableTable {
                 .map(index -> groups[index * stride])
                 .toArray();
         return sampleMeasurer.applyAsLong(sample) / sample.length * groups.length;
-    }
-
-    private long estimateTableBytes(int[] groups) {
-        return table.getSizeInBytes() / Math.max(1, table.getGroupCount()) * groups.length;
     }
 
     private long[] getRowCounts() {

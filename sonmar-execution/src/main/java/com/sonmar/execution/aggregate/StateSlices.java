@@ -6,7 +6,6 @@ import com.sonmar.common.batch.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ public final class StateSlices implements BatchStream {
 
     /** Reads all groups. */
     public StateSlices(GroupTable table, long maxBatchBytes) {
-        this(table, IntStream.range(0, table.getGroupCount()).toArray(), maxBatchBytes);
+        this(table, table.listGroups(), maxBatchBytes);
     }
 
     /** {@code groups} ascend. */

@@ -98,10 +98,10 @@ public final class ValueSummary {
         distinctCounts.applyDelta(isRemoval ? List.of() : changes, isRemoval ? changes : List.of());
     }
 
-    /** Call it after the empty pairs were dropped, and the others numbered from 0. */
-    void renumberPairs(int pairCount) {
+    /** Call it after the empty pairs were dropped. {@code pairs} are the new indexes of the others. */
+    void renumberPairs(int[] pairs) {
         countedPairs.clear();
-        countedPairs.set(0, pairCount);
+        IntStream.of(pairs).forEach(countedPairs::set);
         sortedPairs = new int[0];
     }
 

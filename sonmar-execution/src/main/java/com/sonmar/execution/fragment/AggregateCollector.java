@@ -48,6 +48,14 @@ final class AggregateCollector implements OutputCollector {
     /** The limit of a batch of states, as a fraction of the memory limit. */
     private static final double MAX_STATE_BATCH_FRACTION = 1.0 / 32;
 
+    /** Clearing and listing this many direct groups costs about as much as indexing one key. */
+    private static final int MAX_SLOTS_PER_GROUP = 16;
+
+    /** Beyond the CPU cache, memory counts more. */
+    private static final int MAX_UNCACHED_SLOTS_PER_GROUP = 6;
+
+    private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
+
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final @Nullable Projection inputStates;
@@ -168,11 +176,28 @@ final class AggregateCollector implements OutputCollector {
         private final MemoryBudget.Reservation memory = budget.createReservation();
         private GroupTable table = aggregator.createTable();
 
+        /** The size of the table when it last declined direct keys. */
+        private int examinedGroupCount;
+
         void addRows(Batch rows) {
             aggregator.splitRows(rows, () -> table.getGroupCount(), budget, slice -> {
                 aggregator.addRows(table, slice);
+                tryDirectKeys();
                 updateReservation();
             });
+        }
+
+        private void tryDirectKeys() {
+            int groupCount = table.getGroupCount();
+            if (earlyOutput == null
+                    && !hasFlushed
+                    && !aggregator.isWide()
+                    && groupCount > examinedGroupCount + examinedGroupCount / 4) {
+                examinedGroupCount = groupCount;
+                table = table.convertToDirectKeys(
+                        groupCount <= MAX_CACHED_GROUP_COUNT ? MAX_SLOTS_PER_GROUP : MAX_UNCACHED_SLOTS_PER_GROUP,
+                        byteCount -> memory.tryResize(byteCount, MAX_LIMIT_FRACTION));
+            }
         }
 
         void mergeStates(Batch states) {

@@ -110,6 +110,26 @@ class RetractableTableTest {
         assertThat(knownCount).isGreaterThanOrEqualTo(keepsAllValues ? stepCount : stepCount * 9 / 10);
     }
 
+    /** The keys are dense, then move out of their range, and then become sparse. Some are NULL or far outside the range. */
+    @ParameterizedTest
+    @MethodSource("listCalls")
+    void matchesScanWithDirectKeys(AggregateCall call) {
+        Random random = new Random(7);
+        Model model = new Model(DataType.BIGINT, false, call);
+        for (int step = 0; step < 6; step++) {
+            long firstKey = Long.MAX_VALUE - 1_000_000 + 2000L * step;
+            List<List<Object>> added = new ArrayList<>();
+            for (int row = 0; row < (step < 4 ? 6000 : 100); row++) {
+                Long key = random.nextInt(500) == 0 ? null : firstKey + row;
+                added.add(Arrays.asList(
+                        step == 1 && row == 0 ? Long.valueOf(Long.MIN_VALUE) : key,
+                        createValue(random, model.types.getLast(), 3)));
+            }
+            model.applyChanges(added, step < 2 ? 0 : model.rows.size() - 50);
+            model.checkResults();
+        }
+    }
+
     @Test
     void estimatesDistinctValuesInSlidingWindow() {
         Random random = new Random(1);

@@ -1,0 +1,91 @@
+package com.sonmar.execution.aggregate;
+
+import static com.sonmar.execution.TestPlans.CONTEXT;
+import static com.sonmar.execution.TestPlans.toRows;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.fragment.FragmentOutput.PartialAggregate;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.functions.expression.Expression;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DirectKeysTest {
+    private static final Expression KEY = new Expression.ColumnReference(0, DataType.BIGINT);
+    private static final List<AggregateCall> COUNT = List.of(RetractableAggregation.COUNT_ROWS);
+
+    @Test
+    void returnsOnlyGroupsWithRows() {
+        PartialAggregator aggregator = new PartialAggregator(List.of(KEY), COUNT, CONTEXT);
+        GroupTable indexed = aggregator.createTable();
+        aggregator.addRows(indexed, createKeys(LongStream.range(0, 5000).map(key -> 3 * key)));
+        assertThat(indexed.convertToDirectKeys(2, _ -> true)).isSameAs(indexed);
+        assertThat(indexed.convertToDirectKeys(4, _ -> false)).isSameAs(indexed);
+        GroupTable direct = indexed.convertToDirectKeys(4, _ -> true);
+        assertThat(direct.getGroupCount()).isGreaterThan(15_000);
+
+        Batch laterRows = Batch.of(new LongVector(
+                new long[] {1, 3, -70_000, 0, 70_000, -70_000},
+                new boolean[] {false, false, false, true, false, false},
+                6));
+        aggregator.addRows(indexed, laterRows);
+        aggregator.addRows(direct, laterRows);
+        assertThat(direct.getStates().rowCount()).isEqualTo(5004);
+        assertThat(new HashSet<>(toRows(List.of(direct.getStates()))))
+                .isEqualTo(new HashSet<>(toRows(List.of(indexed.getStates()))));
+    }
+
+    @Test
+    void countsDenseDistinctValuesInAboutEightBytesEach() {
+        RetractableTable table = new RetractableAggregation(new PartialAggregate(
+                        List.of(),
+                        List.of(new AggregateCall("count", List.of(KEY), true, null, DataType.BIGINT)),
+                        null))
+                .createTable();
+        table.applyDelta(createStates(0, 100_000), List.of());
+        assertThat(table.getSizeInBytes()).isLessThan(900_000);
+        for (int step = 1; step <= 12; step++) {
+            long end = 100_000 + 19_000L * step;
+            assertThat(table.applyDelta(
+                            createStates(end - 19_000, end), createStates(20_000L * (step - 1), 20_000L * step)))
+                    .isTrue();
+            assertThat(toRows(List.of(table.computeOriginalStates(null).orElseThrow())))
+                    .containsExactly(List.of(100_000 - 1000L * step));
+            assertThat(table.getSizeInBytes()).isLessThan(2_500_000);
+        }
+    }
+
+    @Test
+    void reportsChangesAcrossNewLayout() {
+        RetractableTable table =
+                new RetractableAggregation(new PartialAggregate(List.of(KEY), COUNT, null)).createTable();
+        table.applyDelta(createStates(0, 100), List.of());
+        ChangeCursor cursor =
+                table.readChanges(List.of(), _ -> {}).orElseThrow().end();
+        table.applyDelta(createStates(100, 10_000), createStates(0, 10));
+        GroupChanges changes = table.readChanges(List.of(cursor), _ -> {}).orElseThrow();
+        assertThat(requireNonNull(changes.start())).isEqualTo(cursor);
+        assertThat(toRows(List.of(changes.states())))
+                .hasSize(9910)
+                .contains(List.of(9L, 0L), List.of(100L, 1L))
+                .doesNotContain(List.of(10L, 1L));
+    }
+
+    private static Batch createKeys(LongStream keys) {
+        return Batch.of(LongVector.of(keys.toArray()));
+    }
+
+    /** Returns one row for each key from {@code firstKey} to {@code endKey}, exclusive. */
+    private static List<Batch> createStates(long firstKey, long endKey) {
+        long[] keys = LongStream.range(firstKey, endKey).toArray();
+        return List.of(Batch.of(
+                LongVector.of(keys),
+                LongVector.of(LongStream.of(keys).map(_ -> 1).toArray())));
+    }
+}
