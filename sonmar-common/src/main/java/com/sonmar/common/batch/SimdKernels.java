@@ -22,6 +22,12 @@ public final class SimdKernels {
     /** The widest value that one unaligned 64-bit load holds at every bit offset. */
     public static final int MAX_UNALIGNED_WIDTH = 56;
 
+    /** The values that {@link #unpackRange} may write after its last one. */
+    public static final int MAX_EXCESS_VALUE_COUNT = Byte.SIZE - 1;
+
+    /** The bytes that {@link #unpackRange} may read after its last value. */
+    public static final int MAX_EXCESS_BYTE_COUNT = 128;
+
     private static final int MAX_UNALIGNED_INT_WIDTH = 25;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int VECTOR_BITS =
@@ -41,12 +47,13 @@ public final class SimdKernels {
                     Arrays.copyOf(BitSet.valueOf(new long[] {bits}).stream().toArray(), Byte.SIZE)))
             .toArray();
 
-    private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (Long.SIZE + 1)];
+    /** By the width, and then by the first value's offset in its byte. */
+    private static final Unpacker[] LONG_UNPACKERS = new Unpacker[Byte.SIZE * (Long.SIZE + 1)];
+
     private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
 
     static {
-        Arrays.setAll(
-                LONG_UNPACKERS, i -> Unpacker.create(i / 2, Long.BYTES, i % 2 * LONGS.length() * (i / 2) % Byte.SIZE));
+        Arrays.setAll(LONG_UNPACKERS, i -> Unpacker.create(i / Byte.SIZE, Long.BYTES, i % Byte.SIZE));
         Arrays.setAll(INT_UNPACKERS, width -> Unpacker.create(width, Integer.BYTES, 0));
     }
 
@@ -59,9 +66,13 @@ public final class SimdKernels {
             for (int i = 0; i < shuffle.length; i++) {
                 shuffle[i] = (byte) ((firstBit + i / laneBytes * width) / Byte.SIZE + i % laneBytes);
             }
-            int[] shifts = new int[shuffle.length / laneBytes];
-            Arrays.setAll(shifts, lane -> (firstBit + lane * width) % Byte.SIZE);
-            return new Unpacker(shuffle, Arrays.stream(shifts).asLongStream().toArray(), shifts);
+            int[] intShifts = new int[shuffle.length / laneBytes];
+            long[] longShifts = new long[intShifts.length];
+            for (int lane = 0; lane < intShifts.length; lane++) {
+                intShifts[lane] = (firstBit + lane * width) % Byte.SIZE;
+                longShifts[lane] = intShifts[lane];
+            }
+            return new Unpacker(shuffle, longShifts, intShifts);
         }
     }
 
@@ -77,10 +88,31 @@ public final class SimdKernels {
                 ? 0
                 : getUnpackedEnd(bytes.length - start, width, count);
         for (int lane = 0; lane < Byte.SIZE && end > 0; lane += LONGS.length()) {
-            unpackLanes(bytes, start, width, base, values, lane, end);
+            unpackLanes(bytes, start, lane * width, width, base, values, lane, end);
         }
         for (int i = end; i < count; i++) {
             values[i] = base + unpackValue(bytes, start, width, i);
+        }
+    }
+
+    /**
+     * Writes {@code base} plus each value that is packed from {@code firstBit} of {@code bytes} on to {@code values}, from {@code firstIndex} to
+     * {@code endIndex}. It has no scalar remainder, so the arrays have {@link #MAX_EXCESS_BYTE_COUNT} and {@link #MAX_EXCESS_VALUE_COUNT} further elements.
+     *
+     * @param width at most {@link #MAX_UNALIGNED_WIDTH}, or 64 if {@code firstBit} is 0
+     */
+    public static void unpackRange(
+            byte[] bytes, int firstBit, int width, long base, long[] values, int firstIndex, int endIndex) {
+        if (width == 0) {
+            Arrays.fill(values, firstIndex, endIndex, base);
+        } else if (MIN_VECTORIZED_COUNT == Integer.MAX_VALUE) {
+            for (int i = firstIndex, bit = firstBit; i < endIndex; i++, bit += width) {
+                values[i] = base + ((long) WORDS.get(bytes, bit >>> 3) >>> (bit & 7) & -1L >>> -width);
+            }
+        } else {
+            for (int lane = 0; lane < Byte.SIZE; lane += LONGS.length()) {
+                unpackLanes(bytes, 0, firstBit + lane * width, width, base, values, firstIndex + lane, endIndex);
+            }
         }
     }
 
@@ -247,14 +279,15 @@ public final class SimdKernels {
         return getVectorizedEnd((int) Math.min(count, (long) (byteCount - BYTES.length()) * Byte.SIZE / width));
     }
 
-    /** Unpacks one vector of each 8 values, which take {@code width} bytes. */
-    private static void unpackLanes(byte[] bytes, int start, int width, long base, long[] values, int lane, int end) {
-        Unpacker unpacker = LONG_UNPACKERS[2 * width + Integer.signum(lane)];
+    /** Unpacks one vector of each 8 values, which take {@code width} bytes. The first is {@code firstBit} bits after {@code start}. */
+    private static void unpackLanes(
+            byte[] bytes, int start, int firstBit, int width, long base, long[] values, int firstIndex, int end) {
+        Unpacker unpacker = LONG_UNPACKERS[Byte.SIZE * width + firstBit % Byte.SIZE];
         ByteVector shuffle = ByteVector.fromArray(BYTES, unpacker.shuffle, 0);
         LongVector shifts = LongVector.fromArray(LONGS, unpacker.longShifts, 0);
         long mask = -1L >>> -width;
-        int offset = start + lane * width / Byte.SIZE;
-        for (int i = lane; i < end; i += Byte.SIZE) {
+        int offset = start + firstBit / Byte.SIZE;
+        for (int i = firstIndex; i < end; i += Byte.SIZE) {
             shuffle.selectFrom(ByteVector.fromArray(BYTES, bytes, offset))
                     .reinterpretAsLongs()
                     .lanewise(VectorOperators.LSHR, shifts)

@@ -189,11 +189,13 @@ final class ColumnReorderer {
             range[0] = Math.min(range[0], summary.min());
             range[1] = Math.max(range[1], summary.max());
         });
-        return new SegmentColumn(offsets, new LongSummary(range[0], range[1], false), true, dictionary);
+        return SegmentColumn.create(
+                sink.reserve(0), offsets, new LongSummary(range[0], range[1], false), true, dictionary);
     }
 
     private SegmentColumn encodeBlocks(IntConsumer blockWriter, LongSummary summary) {
-        return new SegmentColumn(writeBlocks(blockWriter), summary, false, null);
+        int[] offsets = writeBlocks(blockWriter);
+        return SegmentColumn.create(sink.reserve(0), offsets, summary, false, null);
     }
 
     /** {@code blockWriter} receives the first row of each block. Returns {@link SegmentColumn#blockOffsets}. */

@@ -26,16 +26,18 @@ record LogWindow(Positions start, Positions end) {
             EncodedBatch rows, EncodedColumn shardColumn, EncodedColumn positionColumn, ArrayPool pool) {
         long[] shards = ((LongVector) shardColumn.decodeRows(rows.rows(), rows.rowCount(), pool)).values();
         long[] positions = ((LongVector) positionColumn.decodeRows(rows.rows(), rows.rowCount(), pool)).values();
-        long[] starts = start.values();
-        long[] ends = end.values();
         int[] selected = pool.takeInts(rows.rowCount());
         int count = 0;
         for (int row = 0; row < rows.rowCount(); row++) {
-            int shard = (int) shards[row];
             selected[count] = row;
-            count += (int) ((~(positions[row] - starts[shard]) & (positions[row] - ends[shard])) >>> -1);
+            count += testChange((int) shards[row], positions[row]);
         }
         return rows.selectRows(selected, count);
+    }
+
+    /** Returns 1 if the change at {@code position} of {@code shard} is in the window, and otherwise 0. */
+    int testChange(int shard, long position) {
+        return (int) ((~(position - getStart(shard)) & (position - getEnd(shard))) >>> -1);
     }
 
     long getStart(int shard) {

@@ -2,6 +2,7 @@ package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.type.ByteString;
@@ -71,7 +72,7 @@ public record PartitionCopy(
                     maxTime,
                     BitSet.valueOf(shards),
                     new SegmentWriter(layout, memory, Medium.MEMORY).storeBytes(data, data.length),
-                    Transforms.mapList(columns, ColumnCopy::toColumn),
+                    Transforms.mapList(columns, column -> column.toColumn(data)),
                     Transforms.mapList(directories, DirectoryCopy::toDirectory));
         }
     }
@@ -91,8 +92,9 @@ public record PartitionCopy(
                             : null);
         }
 
-        SegmentColumn toColumn() {
-            return new SegmentColumn(
+        SegmentColumn toColumn(byte[] data) {
+            return SegmentColumn.create(
+                    ByteSink.wrap(data),
                     toInts(blockOffsets),
                     summary,
                     isPacked,

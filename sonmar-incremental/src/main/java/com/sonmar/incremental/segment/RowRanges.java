@@ -17,6 +17,11 @@ final class RowRanges {
     /** The index in {@link #bounds} of the first range that reaches the current block. */
     private int firstBound;
 
+    @FunctionalInterface
+    interface RangeConsumer {
+        void acceptRange(int firstRow, int endRow);
+    }
+
     RowRanges(Segment segment, int[] bounds) {
         this.segment = segment;
         this.bounds = bounds;
@@ -71,6 +76,13 @@ final class RowRanges {
             }
         }
         return new EncodedBatch(List.of(), rows, count);
+    }
+
+    /** Passes the start and the end of each of the current block's ranges to {@code consumer}. */
+    void forEachRange(RangeConsumer consumer) {
+        for (int bound = firstBound; isInBlock(bound); bound += 2) {
+            consumer.acceptRange(getStart(bound), getEnd(bound));
+        }
     }
 
     /** Adds the current block's rows to the bitmap {@code words}, and returns it. */

@@ -96,6 +96,11 @@ public record Segment(
         return Math.min(Batch.TARGET_ROW_COUNT, rowCount - block * Batch.TARGET_ROW_COUNT);
     }
 
+    /** The layout has a time column. */
+    SegmentColumn getTimeColumn() {
+        return columns.get(layout.columns().indexOf(layout.timeColumn()));
+    }
+
     EncodedColumn getBlock(int column, int block) {
         return openBlock(layout.columns().indexOf(column), block);
     }

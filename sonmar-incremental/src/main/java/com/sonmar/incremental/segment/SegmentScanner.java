@@ -5,6 +5,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.SimdSlices;
+import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,9 @@ final class SegmentScanner {
     /** With fewer candidates in a block, testing each costs less than a pass over the slices. */
     private static final int MIN_SLICED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 8;
 
+    /** With fewer candidates in a block, unpacking all their columns costs less than a pass over the slices. */
+    private static final int MAX_UNPACKED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
+
     private static final int MAX_COALESCED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 8;
 
     private final List<Integer> columns;
@@ -31,13 +35,14 @@ final class SegmentScanner {
     private final Consumer<EncodedBatch> consumer;
     private final Consumer<EncodedBatch> cellConsumer;
     private final RowCoalescer coalescer;
+    private final RunScanner runScanner;
     private @Nullable WeightedRows weightedRows;
     private long rowCount;
 
     /** The arrays that a scanner reuses. */
-    record Buffers(ArrayPool pool, int[] coalescedRows) {
+    record Buffers(ArrayPool pool, int[] coalescedRows, PackedRuns runs) {
         static Buffers create() {
-            return new Buffers(ArrayPool.createRecycling(), new int[Batch.TARGET_ROW_COUNT]);
+            return new Buffers(ArrayPool.createRecycling(), new int[Batch.TARGET_ROW_COUNT], new PackedRuns());
         }
     }
 
@@ -59,6 +64,10 @@ final class SegmentScanner {
         this.cellConsumer = cellConsumer;
         pool = buffers.pool;
         coalescer = new RowCoalescer(columns.size(), buffers.coalescedRows, consumer);
+        runScanner = new RunScanner(columns.size(), plan, buffers.runs, pool, rows -> {
+            rowCount += rows.rowCount();
+            consumer.accept(rows);
+        });
     }
 
     /** {@code rowRanges} has the start and the end of each range to read. */
@@ -70,13 +79,22 @@ final class SegmentScanner {
             columnIndexes[column] = segment.layout().columns().indexOf(columns.get(column));
             isPacked &= segment.columns().get(columnIndexes[column]).isPacked();
         }
-        SegmentFilter filter = new SegmentFilter(read, plan, columnIndexes, pool);
+        TimeRanges times = read.findTimeFilter();
+        boolean hasPackedRuns =
+                isPacked && (times == null || segment.getTimeColumn().isPacked());
+        SegmentFilter filter = null;
         BlockSlices slices = null;
         SegmentCells cells = null;
         for (RowRanges ranges = new RowRanges(segment, rowRanges); ranges.advanceBlock(); ) {
-            pool.releaseArrays();
             int block = ranges.getBlock();
             int candidateCount = ranges.countBlockRows();
+            if (hasPackedRuns && candidateCount < MAX_UNPACKED_ROW_COUNT) {
+                ranges.forEachRange(
+                        (firstRow, endRow) -> runScanner.addRun(read, columnIndexes, times, block, firstRow, endRow));
+                continue;
+            }
+            pool.releaseArrays();
+            filter = filter == null ? new SegmentFilter(read, plan, columnIndexes, pool) : filter;
             if (candidateCount < MIN_SLICED_ROW_COUNT) {
                 emitRows(segment, columnIndexes, block, filter.selectRows(block, ranges.selectRows(pool)), isPacked);
                 continue;
@@ -109,6 +127,7 @@ final class SegmentScanner {
 
     /** Passes on the remaining rows. Returns the number of all that the consumer has received, plus the cost of the cells in rows. */
     long finishScan() {
+        runScanner.flushRows();
         coalescer.flushRows();
         if (weightedRows != null) {
             weightedRows.flushRows();
