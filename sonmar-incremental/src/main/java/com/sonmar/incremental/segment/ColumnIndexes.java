@@ -1,16 +1,19 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongSummary;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link BitSlices} of the segment columns that many views read: at the head of the log and at the edges of windows, or
- * everywhere while views start. Thread-safe.
+ * The {@link BitSlices} and the {@link SegmentRollup}s of the segment columns that many views read: at the head of the log and at the
+ * edges of windows, or everywhere while views start. Thread-safe.
  */
 final class ColumnIndexes {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(8);
@@ -28,7 +31,11 @@ final class ColumnIndexes {
     /** The indexes that have slices, by the time at which they were added. Edges move, so the first are usually the least useful. */
     private final Queue<Entry> entries = new ArrayDeque<>();
 
+    /** The indexes that have rollups. Those are smaller than the slices that they replace, so they are freed only when idle. */
+    private final List<Index> rollupOwners = new ArrayList<>();
+
     private long byteCount;
+    private long rollupByteCount;
 
     private record Entry(Index index, long sizeInBytes, long addedNanos) {}
 
@@ -37,6 +44,11 @@ final class ColumnIndexes {
         private int readCount;
         private long lastReadNanos;
         private volatile @Nullable AtomicReferenceArray<@Nullable BitSlices> blocks;
+
+        // The index of a segment's first column also has the segment's rollups.
+        private volatile @Nullable RollupIndex rollups;
+        private long lastRollupReadNanos;
+        private long rollupBytes;
     }
 
     ColumnIndexes(long maxBytes) {
@@ -67,8 +79,69 @@ final class ColumnIndexes {
         return index.blocks;
     }
 
-    /** Frees the slices that are idle or exceed the limit. */
+    /**
+     * Returns a rollup of {@code segment} that includes {@code required}, or null if the caller has to test {@code rowCount} rows
+     * instead. It may build one, and then releases the arrays of {@code pool}.
+     */
+    @Nullable
+    SegmentRollup findRollup(Segment segment, RollupColumns required, int rowCount, ArrayPool pool) {
+        Index index = segment.columns().getFirst().index();
+        index.lastRollupReadNanos = System.nanoTime();
+        RollupIndex rollups = index.rollups instanceof RollupIndex known ? known : addRollupIndex(index);
+        if (rollups == null) {
+            return null;
+        }
+        return rollups.findRollup(required) instanceof SegmentRollup rollup
+                ? rollup
+                : rollups.recordMiss(
+                        segment,
+                        required,
+                        rowCount,
+                        sizeInBytes -> tryReserveRollup(index, rollups, sizeInBytes),
+                        pool);
+    }
+
+    /** Frees the rollups and the slices that are idle. */
     synchronized void evictIndexes() {
+        long nowNanos = System.nanoTime();
+        rollupOwners.removeIf(index -> {
+            boolean isIdle = nowNanos - index.lastRollupReadNanos > IDLE_TIMEOUT.toNanos();
+            if (isIdle) {
+                index.rollups = null;
+                addRollupBytes(index, -index.rollupBytes);
+            }
+            return isIdle;
+        });
+        evictSlices();
+    }
+
+    /** Returns null if the rollups have no room. */
+    private synchronized @Nullable RollupIndex addRollupIndex(Index index) {
+        if (index.rollups == null && tryReserveRollup(index, null, RollupIndex.OVERHEAD_BYTES)) {
+            index.rollups = new RollupIndex();
+            rollupOwners.add(index);
+        }
+        return index.rollups;
+    }
+
+    /** Rollups take up to half of the limit. Returns false beyond that, or if {@code index} no longer has {@code expected}. */
+    private synchronized boolean tryReserveRollup(Index index, @Nullable RollupIndex expected, long sizeInBytes) {
+        if (index.rollups != expected || rollupByteCount + sizeInBytes > maxBytes / 2) {
+            return false;
+        }
+        addRollupBytes(index, sizeInBytes);
+        evictSlices();
+        return true;
+    }
+
+    private void addRollupBytes(Index index, long sizeInBytes) {
+        index.rollupBytes += sizeInBytes;
+        rollupByteCount += sizeInBytes;
+        byteCount += sizeInBytes;
+    }
+
+    /** Frees the slices that are idle or exceed the limit. */
+    private void evictSlices() {
         long nowNanos = System.nanoTime();
         while (entries.peek() instanceof Entry first
                 && (byteCount > maxBytes || nowNanos - first.addedNanos > IDLE_TIMEOUT.toNanos())) {
@@ -89,7 +162,7 @@ final class ColumnIndexes {
             index.blocks = new AtomicReferenceArray<>(blockCount);
             entries.add(new Entry(index, sizeInBytes, System.nanoTime()));
             byteCount += sizeInBytes;
-            evictIndexes();
+            evictSlices();
         }
     }
 }

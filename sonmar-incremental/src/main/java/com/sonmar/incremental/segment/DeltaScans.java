@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.WideStepPermits;
@@ -101,15 +102,27 @@ final class DeltaScans {
     private long runTask(Pass pass, List<Scan> scans) {
         long[] rowCount = {0};
         WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.rowExecutor.borrowSink(sink -> {
+            Consumer<EncodedBatch> cellSink =
+                    cells -> pass.getCellExecutor().borrowSink(borrowed -> borrowed.accept(cells));
+            RollupScanner rollups = new RollupScanner(
+                    pass.prepared.getColumns(),
+                    pass.prepared.getScanPlan(),
+                    scheduler.getIndexes(),
+                    buffers.pool(),
+                    cellSink);
             SegmentScanner scanner = new SegmentScanner(
                     pass.prepared.getColumns(),
                     pass.prepared.getScanPlan(),
                     scheduler.getIndexes(),
                     buffers,
                     sink,
-                    cells -> pass.getCellExecutor().borrowSink(cellSink -> cellSink.accept(cells)));
-            scans.forEach(scan -> scanner.scanRows(scan.read, scan.rowRanges));
-            rowCount[0] = scanner.finishScan();
+                    cellSink);
+            for (Scan scan : scans) {
+                if (!rollups.tryScanRollup(scan.read, RowRanges.countRows(scan.rowRanges))) {
+                    scanner.scanRows(scan.read, scan.rowRanges);
+                }
+            }
+            rowCount[0] = rollups.finishScan() + scanner.finishScan();
         })));
         return rowCount[0];
     }

@@ -37,7 +37,7 @@ final class SegmentCells {
      * @param index its index in the segment
      * @param starts the first value of each interval
      */
-    private record Column(int scanIndex, int index, long[] starts, int degree, int sliceCount) {
+    record Column(int scanIndex, int index, long[] starts, int degree, int sliceCount) {
         int findInterval(long value) {
             return Math.max(0, Math.abs(Arrays.binarySearch(starts, value) + 1) - 1);
         }
@@ -86,6 +86,23 @@ final class SegmentCells {
             columns.add(new Column(columns.size(), index, starts, use.getDegree(), sliceCount));
         }
         return maxTotal > MAX_TOTAL ? null : new SegmentCells(columns, cellCount);
+    }
+
+    List<Column> getDimensions() {
+        return dimensions;
+    }
+
+    List<Column> getSummedColumns() {
+        return summedColumns;
+    }
+
+    /** Returns the array itself, to which a {@link RollupReader} adds. */
+    long[] getTotals() {
+        return totals;
+    }
+
+    int getTotalsPerCell() {
+        return totalsPerCell;
     }
 
     /** Adds the {@code rowCount} {@code rows} of the current block, or returns false if aggregating each of them costs less. */
