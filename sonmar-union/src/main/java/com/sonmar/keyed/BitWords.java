@@ -17,12 +17,22 @@ final class BitWords {
 
     /** Returns element {@code index} of the fields of {@code width} bits that start at {@code firstWord}. */
     static long getField(SpillableLongs words, long firstWord, int width, int index) {
+        return getBits(words, firstWord * Long.SIZE + (long) index * width, width);
+    }
+
+    /** Returns the {@code width} bits from {@code bit} on. The word after that of {@code bit} exists. */
+    static long getBits(SpillableLongs words, long bit, int width) {
         if (width == 0) {
             return 0;
         }
-        int bit = index * width;
-        long word = firstWord + (bit >>> 6);
+        long word = bit >>> 6;
         return (words.getLong(word) >>> bit | words.getLong(word + 1) << 1 << ~bit) & -1L >>> -width;
+    }
+
+    /** Sets the bits of {@code field} from {@code bit} on. The word after that of {@code bit} exists. */
+    static void addBits(long[] words, int bit, long field) {
+        words[bit >>> 6] |= field << bit;
+        words[(bit >>> 6) + 1] |= field >>> 1 >>> ~bit;
     }
 
     static int countBits(long unsignedValue) {

@@ -12,6 +12,7 @@ import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ final class KeyIndexCache {
 
     /** Stands for the row group in the key of a file's filter. */
     private static final int FILTER_INDEX = -1;
+
+    /** Stands for the column in the key of a row group's {@link PackedRows}. */
+    private static final Column NARROW_COLUMNS = new Column(-1, "narrow columns", DataType.BIGINT, true);
 
     private static final int ENTRY_BYTES = 512;
 
@@ -76,6 +80,15 @@ final class KeyIndexCache {
         indexes.synchronous().put(toKey(file, rowGroup, column), copy);
     }
 
+    @Nullable
+    PackedRows findRows(ArchiveFile file, RowGroup rowGroup) {
+        return (PackedRows) indexes.synchronous().getIfPresent(new Key(file.path(), rowGroup.index(), NARROW_COLUMNS));
+    }
+
+    void putRows(ArchiveFile file, RowGroup rowGroup, PackedRows rows) {
+        indexes.synchronous().put(new Key(file.path(), rowGroup.index(), NARROW_COLUMNS), rows);
+    }
+
     SpillableMemory getMemory() {
         return memory;
     }
@@ -96,9 +109,13 @@ final class KeyIndexCache {
                 .orElseThrow();
     }
 
-    /** A renamed column keeps its copy. */
     private static Key toKey(ArchiveFile file, RowGroup rowGroup, Column column) {
-        return new Key(file.path(), rowGroup.index(), new Column(column.id(), "", column.type(), true));
+        return new Key(file.path(), rowGroup.index(), identifyColumn(column));
+    }
+
+    /** A renamed column keeps its copy. */
+    static Column identifyColumn(Column column) {
+        return new Column(column.id(), "", column.type(), true);
     }
 
     /** The build has its own thread, so that canceling one query does not fail the others that share it. */

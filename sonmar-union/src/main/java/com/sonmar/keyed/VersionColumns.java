@@ -9,11 +9,14 @@ import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.archive.cache.PackedBlocks;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap copies of the archive columns from which changes read their keys' previous versions. Those reads are scattered over all row groups,
@@ -37,35 +40,65 @@ public final class VersionColumns {
     }
 
     /**
-     * Like {@link ColumnCache#fetchColumns}. The step returns {@link PackedBlocks} for all columns but those that are too large to
-     * convert, which are on the heap.
+     * Like {@link ColumnCache#fetchColumns}. The step returns a {@link PackedRows.Field} for each narrow column, and {@link PackedBlocks} for
+     * all others but those that are too large to convert, which are on the heap.
      */
     public Supplier<List<ColumnBlocks>> fetchColumns(
             TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
-        Map<Integer, ColumnBlocks> blocksByColumn = new HashMap<>();
+        PackedRows knownRows = copies.findRows(file, rowGroup);
+        Map<Integer, ColumnBlocks> wideColumns = new HashMap<>();
+        List<Integer> missingColumns = new ArrayList<>();
         for (int column : columns) {
-            if (copies.findColumn(file, rowGroup, StoredColumns.getColumn(table, column)) instanceof Copy copy) {
-                blocksByColumn.put(column, copy.blocks());
+            Column stored = identifyColumn(table, column);
+            if (knownRows != null && knownRows.findField(stored) != null) {
+                continue;
+            }
+            if (copies.findColumn(file, rowGroup, stored) instanceof Copy copy) {
+                wideColumns.put(column, copy.blocks());
+            } else if (!missingColumns.contains(column)) {
+                missingColumns.add(column);
             }
         }
-        List<Integer> missingColumns = columns.stream()
-                .filter(column -> !blocksByColumn.containsKey(column))
-                .distinct()
-                .toList();
         Supplier<List<ColumnBlocks>> fetched =
                 source.fetchColumns(table, file, rowGroup, missingColumns, ColumnCache.Access.COPY);
         return () -> {
             List<ColumnBlocks> chunks = fetched.get();
+            List<PackedRows.Source> narrowColumns = new ArrayList<>();
             for (int index = 0; index < chunks.size(); index++) {
                 int column = missingColumns.get(index);
-                blocksByColumn.put(column, chunks.get(index));
-                if (ColumnCache.convertColumn(chunks.get(index), rowGroup.rowCount()) instanceof PackedBlocks blocks) {
+                Column stored = identifyColumn(table, column);
+                if (!(ColumnCache.convertColumn(chunks.get(index), rowGroup.rowCount())
+                        instanceof PackedBlocks blocks)) {
+                    wideColumns.put(column, chunks.get(index));
+                } else if (PackedRows.describeColumn(stored, blocks, rowGroup.rowCount())
+                        instanceof PackedRows.Source narrow) {
+                    narrowColumns.add(narrow);
+                } else {
                     Copy copy = new Copy(blocks.copyOffHeap(copies.getMemory()));
-                    copies.putColumn(file, rowGroup, StoredColumns.getColumn(table, column), copy);
-                    blocksByColumn.put(column, copy.blocks());
+                    copies.putColumn(file, rowGroup, stored, copy);
+                    wideColumns.put(column, copy.blocks());
                 }
             }
-            return Transforms.mapList(columns, column -> requireNonNull(blocksByColumn.get(column)));
+            PackedRows rows = narrowColumns.isEmpty() ? knownRows : copyRows(file, rowGroup, knownRows, narrowColumns);
+            return Transforms.mapList(
+                    columns,
+                    column -> wideColumns.get(column) instanceof ColumnBlocks wide
+                            ? wide
+                            : requireNonNull(requireNonNull(rows).findField(identifyColumn(table, column))));
         };
+    }
+
+    /** Replaces {@code knownRows} by a copy that also has {@code addedColumns}. */
+    private PackedRows copyRows(
+            ArchiveFile file, RowGroup rowGroup, @Nullable PackedRows knownRows, List<PackedRows.Source> addedColumns) {
+        List<PackedRows.Source> sources = new ArrayList<>(addedColumns);
+        sources.addAll(knownRows == null ? List.of() : knownRows.listSources());
+        PackedRows rows = new PackedRows(sources, rowGroup.rowCount(), copies.getMemory());
+        copies.putRows(file, rowGroup, rows);
+        return rows;
+    }
+
+    private static Column identifyColumn(TableDefinition table, int column) {
+        return KeyIndexCache.identifyColumn(StoredColumns.getColumn(table, column));
     }
 }

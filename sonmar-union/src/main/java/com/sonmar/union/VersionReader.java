@@ -18,6 +18,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.FileSearcher;
 import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyLocator;
+import com.sonmar.keyed.PackedRows;
 import com.sonmar.keyed.VersionColumns;
 import com.sonmar.union.tail.RemovedRows;
 import com.sonmar.union.tail.TailChanges;
@@ -26,10 +27,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads the archived rows that changes supersede. Thread-safe. */
@@ -41,15 +44,27 @@ final class VersionReader {
     private final KeyLocator locator;
     private final VersionColumns copies;
 
-    /** Nearly every change reads another row group, so its columns are found with one lookup. The collector may free them at any time. */
-    private final Cache<Projection, Cache<RowGroupKey, List<ColumnBlocks>>> recentRowGroups = Caffeine.newBuilder()
+    /** Nearly every change reads another file, so all that it needs there is found with one lookup. The collector may free that at any time. */
+    private final Cache<Projection, Cache<ArchiveFile, OpenFile>> recentFiles = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterWrite(Duration.ofSeconds(10))
             .build();
 
     private record Projection(TableDefinition table, List<Integer> columns) {}
 
-    private record RowGroupKey(String path, int index) {}
+    private static final class OpenFile {
+        private final FileSearcher searcher;
+
+        /** Null for the row groups that no change has needed yet. */
+        private final AtomicReferenceArray<@Nullable List<ColumnBlocks>> columns;
+
+        private volatile @Nullable RoaringBitmap deletedRows;
+
+        OpenFile(FileSearcher searcher) {
+            this.searcher = searcher;
+            columns = new AtomicReferenceArray<>(searcher.getRowGroups().size());
+        }
+    }
 
     VersionReader(ArchiveReader reader, ColumnCache cache, KeyLocator locator) {
         this.reader = reader;
@@ -80,7 +95,7 @@ final class VersionReader {
         Map<Integer, List<ArchiveFile>> filesByShard =
                 files.stream().collect(Collectors.groupingBy(ArchiveFile::shard));
         Projection projection = new Projection(table, columns);
-        Cache<RowGroupKey, List<ColumnBlocks>> rowGroups = recentRowGroups.get(
+        Cache<ArchiveFile, OpenFile> openFiles = recentFiles.get(
                 projection,
                 _ -> Caffeine.newBuilder().executor(Runnable::run).weakValues().build());
         return TaskGroup.mapConcurrently(
@@ -91,7 +106,7 @@ final class VersionReader {
                         changes -> {
                             RemovedRows output = new RemovedRows(table, columns, changes.getShard(), excessListener);
                             ShardRead read = new ShardRead(
-                                    projection, rowGroups, KeyChanges.concatenate(changes.getFirstChanges()), output);
+                                    projection, openFiles, KeyChanges.concatenate(changes.getFirstChanges()), output);
                             filesByShard
                                     .getOrDefault(changes.getShard(), List.of())
                                     .forEach(read::readFile);
@@ -105,7 +120,7 @@ final class VersionReader {
     private final class ShardRead {
         private final TableDefinition table;
         private final List<Integer> columns;
-        private final Cache<RowGroupKey, List<ColumnBlocks>> rowGroups;
+        private final Cache<ArchiveFile, OpenFile> openFiles;
         private final KeyChanges changes;
         private final RemovedRows output;
 
@@ -119,33 +134,39 @@ final class VersionReader {
         private int prefetchedSum;
 
         ShardRead(
-                Projection projection,
-                Cache<RowGroupKey, List<ColumnBlocks>> rowGroups,
-                KeyChanges changes,
-                RemovedRows output) {
+                Projection projection, Cache<ArchiveFile, OpenFile> openFiles, KeyChanges changes, RemovedRows output) {
             table = projection.table();
             columns = projection.columns();
-            this.rowGroups = rowGroups;
+            this.openFiles = openFiles;
             this.changes = changes;
             this.output = output;
             matches = new long[changes.keys().size()];
         }
 
         void readFile(ArchiveFile file) {
-            FileSearcher searcher = locator.getSearcher(table, file);
+            OpenFile open = openFiles.getIfPresent(file);
+            if (open == null) {
+                open = new OpenFile(locator.getSearcher(table, file));
+                openFiles.put(file, open);
+            }
             matchCount = 0;
-            searcher.matchKeys(
+            open.searcher.matchKeys(
                     changes.keys(), (index, row) -> matches[matchCount++] = (long) row << Integer.SIZE | index);
             if (matchCount == 0) {
                 return;
             }
-            retainLiveMatches(reader.loadDeletedRows(file));
+            RoaringBitmap deletedRows = open.deletedRows;
+            if (deletedRows == null) {
+                deletedRows = reader.loadDeletedRows(file);
+                open.deletedRows = deletedRows;
+            }
+            retainLiveMatches(deletedRows);
             Arrays.sort(matches, 0, matchCount);
             int start = 0;
-            for (RowGroup rowGroup : searcher.getRowGroups()) {
+            for (RowGroup rowGroup : open.searcher.getRowGroups()) {
                 int end = findFirstMatch(start, rowGroup.firstRow() + rowGroup.rowCount());
                 if (end > start) {
-                    readRowGroup(file, rowGroup, start, end);
+                    readRowGroup(file, open, rowGroup, start, end);
                 }
                 start = end;
             }
@@ -161,18 +182,18 @@ final class VersionReader {
             matchCount = liveCount;
         }
 
-        private void readRowGroup(ArchiveFile file, RowGroup rowGroup, int start, int end) {
-            RowGroupKey key = new RowGroupKey(file.path(), rowGroup.index());
-            List<ColumnBlocks> blocks = rowGroups.getIfPresent(key);
+        private void readRowGroup(ArchiveFile file, OpenFile open, RowGroup rowGroup, int start, int end) {
+            List<ColumnBlocks> blocks = open.columns.get(rowGroup.index());
             boolean isOffHeap = blocks != null;
             for (int column = 0; blocks != null && column < blocks.size(); column++) {
-                isOffHeap &= blocks.get(column) instanceof PackedBlocks;
+                isOffHeap &=
+                        blocks.get(column) instanceof PackedRows.Field || blocks.get(column) instanceof PackedBlocks;
             }
             try (MemoryReservation _ =
                     isOffHeap ? MemoryReservation.NONE : cache.reserveMemory(table, file, rowGroup, columns)) {
                 if (blocks == null) {
                     blocks = copies.fetchColumns(table, file, rowGroup, columns).get();
-                    rowGroups.put(key, blocks);
+                    open.columns.set(rowGroup.index(), blocks);
                 }
                 int blockStart = start;
                 while (blockStart < end) {
