@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import java.util.concurrent.atomic.LongAdder;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.CutPositions;
@@ -15,11 +16,16 @@ import java.util.stream.IntStream;
 
 /**
  * Selects the cut at which a tiering round ends, so that a snapshot has only whole transactions, and a long backlog is committed in
- * steps. It counts the rows of one shard, because {@link TieringRound} bounds its memory for any range.
+ * steps. It estimates the rows of one shard from samples, because {@link TieringRound} bounds its memory for any range.
  */
 record RoundPlanner(LogClient log, int maxShardRowCount) {
     /** Leaves room for a shard with more changes than the counted one, which would need a second pass. */
     private static final double KEYED_PASS_FRACTION = 0.75;
+
+    /** The shard's range has this many parts, each with a sample at its start. */
+    private static final int SAMPLE_COUNT = 16;
+
+    private static final int SAMPLE_BYTES = 256 << 10;
 
     /** Returns {@code target}, or an earlier cut that follows both {@code start} and the barrier {@code minBarrierVersion}. */
     CutPositions findEndCut(TableDefinition table, List<Long> start, long minBarrierVersion, CutPositions target) {
@@ -31,8 +37,8 @@ record RoundPlanner(LogClient log, int maxShardRowCount) {
         long maxRowCount = table.isKeyed()
                 ? (long) Math.ceil(KEYED_PASS_FRACTION * TieringRound.getMaxPassRowCount(maxShardRowCount))
                 : maxShardRowCount;
-        long position = new TableLogReader(log, table.id(), shard)
-                .readRange(start.get(shard), ends.get(shard), maxRowCount, _ -> {});
+        long position = estimateEndPosition(
+                new TableLogReader(log, table.id(), shard, SAMPLE_BYTES), start.get(shard), ends.get(shard), maxRowCount);
         if (position >= ends.get(shard)) {
             return target;
         }
@@ -42,5 +48,28 @@ record RoundPlanner(LogClient log, int maxShardRowCount) {
         return cut.barrierVersion() >= minBarrierVersion && ShardPositions.isAtLeast(ends, cut.positions())
                 ? cut
                 : target;
+    }
+
+    /** Returns about the position after {@code maxRowCount} rows, which is at least {@code end} if the range has fewer. */
+    private static long estimateEndPosition(TableLogReader reader, long start, long end, long maxRowCount) {
+        long position = start;
+        long remainingRowCount = maxRowCount;
+        while (position < end && remainingRowCount > 0) {
+            long partEnd = Math.min(end, position + Math.ceilDiv(end - start, SAMPLE_COUNT));
+            LongAdder sampleRowCount = new LongAdder();
+            long sampleEnd = reader.readRange(
+                    position,
+                    partEnd,
+                    remainingRowCount,
+                    SAMPLE_BYTES,
+                    result -> result.entries().forEach(entry -> sampleRowCount.add(entry.rowCount())));
+            remainingRowCount -= sampleRowCount.sum();
+            double rowsPerPosition = sampleRowCount.doubleValue() / (sampleEnd - position);
+            long skippedCount = Math.clamp(
+                    (long) Math.ceil(remainingRowCount / rowsPerPosition), 0, Math.max(0, partEnd - sampleEnd));
+            remainingRowCount -= (long) Math.ceil(skippedCount * rowsPerPosition);
+            position = sampleEnd + skippedCount;
+        }
+        return position;
     }
 }
