@@ -118,7 +118,7 @@ public final class DataFileWriter {
         }
         RowBuffer.MeasuredRows measured = buffer.measureRows(rows);
         int partCount = Math.clamp(
-                Math.ceilDiv(measured.flatBytes() * MIN_BATCHES_PER_BUFFER, Math.max(1, maxBufferBytes)), 1, rowCount);
+                Math.ceilDiv(measured.sizeInBytes() * MIN_BATCHES_PER_BUFFER, Math.max(1, maxBufferBytes)), 1, rowCount);
         if (partCount > 1) {
             int partRowCount = Math.ceilDiv(rowCount, partCount);
             for (int start = 0; start < rowCount; start += partRowCount) {
@@ -138,6 +138,12 @@ public final class DataFileWriter {
         flushBuffer();
         uploads.forEach(Futures::getResult);
         return List.copyOf(files);
+    }
+
+    /** Writes the remaining rows without waiting for their upload, and returns the size of all files, which bounds the heap that the uploads hold. */
+    public long startUploads() {
+        flushBuffer();
+        return files.stream().mapToLong(file -> file.file().sizeInBytes()).sum();
     }
 
     /** Keeps the order of the appended rows, and does not divide them by time. Such files suit only readers that assume no order. */

@@ -36,6 +36,9 @@ final class RowBuffer {
 
     private static final int MAX_SAMPLED_DICTIONARY_BYTES = 1024;
 
+    /** With this many rows for each byte of its dictionary, a column takes little more than its indexes in a file too. */
+    private static final int MIN_ROWS_PER_DICTIONARY_BYTE = 16;
+
     private final List<DataType> types;
     private final List<EncodedBatch> batches = new ArrayList<>();
 
@@ -48,7 +51,7 @@ final class RowBuffer {
     private long maxColumnBytes;
 
     /** Rows with the sizes of their variable-length values, without any encoding. */
-    record MeasuredRows(EncodedBatch rows, int[] variableBytesByRow, long[] variableBytesByColumn, long flatBytes) {}
+    record MeasuredRows(EncodedBatch rows, int[] variableBytesByRow, long[] variableBytesByColumn, long sizeInBytes) {}
 
     RowBuffer(List<DataType> types) {
         this.types = types;
@@ -71,7 +74,7 @@ final class RowBuffer {
         return Ints.concat(variableBytesByBatch.toArray(int[][]::new));
     }
 
-    /** Returns the size of the rows without any encoding, and of the copies that {@link #readColumn} makes. */
+    /** Returns the size of the rows without any encoding but tiny dictionaries, and of the copies that {@link #readColumn} makes. */
     long getSizeInBytes() {
         return sizeInBytes + CONCATENATION_FACTOR * maxColumnBytes;
     }
@@ -81,6 +84,7 @@ final class RowBuffer {
         int[] rowBytes = new int[rows.rowCount()];
         long[] columnBytes = new long[types.size()];
         int shortValueBytes = 0;
+        long sharedValueBytes = 0;
         ArrayPool allocator = ArrayPool.createAllocating();
         for (int column = 0; column < types.size(); column++) {
             if (types.get(column).getRepresentation() == Representation.LONG) {
@@ -91,6 +95,9 @@ final class RowBuffer {
             if (findShortValueBytes(firstRow) instanceof Integer valueBytes) {
                 shortValueBytes += valueBytes;
                 columnBytes[column] = (long) valueBytes * rows.rowCount();
+                if (firstRow.getSizeInBytes() * MIN_ROWS_PER_DICTIONARY_BYTE <= rows.rowCount()) {
+                    sharedValueBytes += (long) (valueBytes - Integer.BYTES) * rows.rowCount();
+                }
                 continue;
             }
             Vector decoded = rows.decodeColumn(column, allocator);
@@ -110,14 +117,14 @@ final class RowBuffer {
                 rowBytes,
                 columnBytes,
                 (long) fixedRowBytes * rows.rowCount()
-                        + Arrays.stream(columnBytes).sum());
+                        + Arrays.stream(columnBytes).sum() - sharedValueBytes);
     }
 
     void appendRows(MeasuredRows measured) {
         batches.add(measured.rows());
         variableBytesByBatch.add(measured.variableBytesByRow());
         rowCount += measured.rows().rowCount();
-        sizeInBytes += measured.flatBytes() + (long) COLUMN_OVERHEAD_BYTES * types.size();
+        sizeInBytes += measured.sizeInBytes() + (long) COLUMN_OVERHEAD_BYTES * types.size();
         for (int column = 0; column < types.size(); column++) {
             variableBytesByColumn[column] += measured.variableBytesByColumn()[column];
             maxColumnBytes = Math.max(maxColumnBytes, variableBytesByColumn[column]);
@@ -135,11 +142,7 @@ final class RowBuffer {
                 || encoded.dictionary().getSizeInBytes() > MAX_SAMPLED_DICTIONARY_BYTES) {
             return null;
         }
-        BytesVector entries = encoded.dictionary();
-        int maxLength = IntStream.range(0, entries.size())
-                .map(entry -> entries.getEnd(entry) - entries.getStart(entry))
-                .max()
-                .orElse(0);
+        int maxLength = encoded.findMaxEntryLength();
         return maxLength <= MAX_SHORT_VALUE_BYTES ? Integer.BYTES + maxLength : null;
     }
 

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Consecutive changes of one shard, off heap.
  *
- * @param bytes from {@code start} to {@code end}: an entry's payload, and then a batch of its rows' buckets and offsets
+ * @param bytes from {@code start} to {@code end}: the changes, and then a batch of their buckets and offsets
+ * @param isMerged whether the changes are a batch for each column and one that is NULL for the deletes, in place of an entry's payload
  */
-record ChangeBlock(SpillableBytes bytes, int start, int end, int rowCount) {
+record ChangeBlock(SpillableBytes bytes, int start, int end, int rowCount, boolean isMerged) {
     /** @param rows has the columns of {@code StoredColumns#getWholeRowColumns} */
     record Changes(EncodedBatch rows, boolean @Nullable [] deletes) {}
 
@@ -31,11 +32,19 @@ record ChangeBlock(SpillableBytes bytes, int start, int end, int rowCount) {
 
     Changes openChanges(TableDefinition table) {
         ByteBuffer buffer = bytes.readRange(start, end);
-        EncodedChanges changes = EncodedChanges.openPayload(table, buffer);
+        List<EncodedColumn> columns = new ArrayList<>();
+        boolean[] deletes;
+        if (isMerged) {
+            table.columns().forEach(_ -> columns.addAll(BatchCodec.openBatch(buffer).columns()));
+            deletes = BatchCodec.openBatch(buffer).decodeRows().getColumn(0).nulls();
+        } else {
+            EncodedChanges changes = EncodedChanges.openPayload(table, buffer);
+            columns.addAll(changes.rows().columns());
+            deletes = changes.deletes();
+        }
         List<EncodedColumn> hiddenColumns = BatchCodec.openBatch(buffer).columns();
-        List<EncodedColumn> columns = new ArrayList<>(changes.rows().columns());
         columns.addAll(hiddenColumns);
         columns.add(HiddenColumn.deriveIdentities(hiddenColumns.getFirst(), hiddenColumns.getLast()));
-        return new Changes(changes.rows().withColumns(columns), changes.deletes());
+        return new Changes(new EncodedBatch(columns, null, rowCount), deletes);
     }
 }

@@ -37,6 +37,15 @@ public record DictionaryVector(BytesVector dictionary, int[] indexes, boolean @N
         return new DictionaryVector(dictionary, selected, selectNulls(rows, count, pool), count);
     }
 
+    /** Returns the length of the dictionary's longest entry. */
+    public int findMaxEntryLength() {
+        int maxLength = 0;
+        for (int entry = 0; entry < dictionary.size(); entry++) {
+            maxLength = Math.max(maxLength, dictionary.getEnd(entry) - dictionary.getStart(entry));
+        }
+        return maxLength;
+    }
+
     @Override
     public long getSizeInBytes() {
         return (long) Integer.BYTES * size + dictionary.getSizeInBytes();
