@@ -1,5 +1,8 @@
 package com.sonmar.tiering;
 
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RadixSorter;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -33,38 +36,58 @@ final class LatestChanges {
     private final KeyDigests keys;
     private final ScanBounds keyBounds;
 
-    LatestChanges(TableDefinition table, List<ChangeBlock> blocks, SpillableMemory memory) {
+    LatestChanges(TableDefinition table, List<ChangeBlock> blocks) {
         this.table = table;
         this.blocks = blocks;
-        PartitionedKeyIndex rowsByKey = new PartitionedKeyIndex(ChangeBlock.countRows(blocks), memory);
-        List<Batch> distinctDigests = new ArrayList<>();
+        List<Batch> blockDigests = new ArrayList<>();
         List<Vector> leadingKeys = new ArrayList<>();
-        long firstRow = 0;
         for (ChangeBlock block : blocks) {
             EncodedBatch rows = block.openChanges(table).rows();
             Batch blockKeys = rows.withColumns(Transforms.mapList(table.primaryKey(), rows.columns()::get))
                     .decodeRows();
-            KeyDigests digests = KeyDigests.of(blockKeys);
-            long[] previousRows = rowsByKey.putKeys(digests, 0, block.rowCount(), firstRow);
-            int[] newKeyRows = new int[previousRows.length];
-            int newKeyCount = 0;
-            for (int row = 0; row < previousRows.length; row++) {
-                if (previousRows[row] == KeyHashTable.ABSENT) {
-                    newKeyRows[newKeyCount++] = row;
-                } else {
-                    supersededRows.set(Math.toIntExact(previousRows[row]));
+            blockDigests.add(new Batch(KeyDigests.of(blockKeys).toColumns(), block.rowCount()));
+            if (!KeyDigests.isIdentity(table)) {
+                leadingKeys.add(blockKeys.getColumn(0));
+                if (leadingKeys.getLast() instanceof BinaryVector) {
+                    replaceByBounds(leadingKeys);
                 }
             }
-            distinctDigests.add(new Batch(digests.toColumns(), digests.size()).select(newKeyRows, newKeyCount));
-            leadingKeys.add(blockKeys.getColumn(0).select(newKeyRows, newKeyCount));
-            if (leadingKeys.getLast() instanceof BinaryVector) {
-                replaceByBounds(leadingKeys);
-            }
-            firstRow += block.rowCount();
         }
-        keys = KeyDigests.of(Batch.concatenate(
-                Collections.nCopies(distinctDigests.getFirst().columns().size(), DataType.BIGINT), distinctDigests));
-        keyBounds = KeyRanges.findKeyBounds(table, leadingKeys);
+        Batch digests = Batch.concatenate(
+                Collections.nCopies(blockDigests.getFirst().columns().size(), DataType.BIGINT), blockDigests);
+        keys = markSupersededRows(digests);
+        keyBounds = KeyRanges.findKeyBounds(
+                table, KeyDigests.isIdentity(table) ? keys.toColumns().subList(0, 1) : leadingKeys);
+    }
+
+    /** Returns the distinct ones of {@code digests} in ascending order. The sort is stable, so a key's last row is its latest. */
+    private KeyDigests markSupersededRows(Batch digests) {
+        List<LongVector> columns = Transforms.mapList(digests.columns(), LongVector.class::cast);
+        long[] first = columns.getFirst().values();
+        long[] second = columns.getLast().values();
+        int[] order = RadixSorter.sortRows(columns.getFirst());
+        if (columns.size() > 1 && hasPartialTie(first, second, order)) {
+            order = RadixSorter.sortRows(columns);
+        }
+        int distinctCount = 0;
+        for (int index = 0; index < order.length; index++) {
+            int row = order[index];
+            if (index + 1 < order.length
+                    && first[order[index + 1]] == first[row]
+                    && second[order[index + 1]] == second[row]) {
+                supersededRows.set(row);
+            } else {
+                order[distinctCount++] = row;
+            }
+        }
+        return KeyDigests.of(digests.select(order, distinctCount));
+    }
+
+    /** Returns whether two adjacent rows of {@code order} differ only in {@code second}. Hashed keys almost never do. */
+    private static boolean hasPartialTie(long[] first, long[] second, int[] order) {
+        return IntStream.range(1, order.length)
+                .anyMatch(index -> first[order[index - 1]] == first[order[index]]
+                        && second[order[index - 1]] != second[order[index]]);
     }
 
     /** Byte strings may be long, and only their lowest and their highest bound the lookup. */
@@ -80,7 +103,7 @@ final class LatestChanges {
         leadingKeys.add(bounds.build());
     }
 
-    /** Returns each written or deleted key once. */
+    /** Returns each written or deleted key once, in ascending order of the digests. */
     KeyDigests getKeys() {
         return keys;
     }

@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.sonmar.keyed.KeyLocator;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
@@ -114,7 +115,7 @@ final class TieringRound {
             shards.awaitCompletion();
         }
         context.writerPool()
-                .runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), files::addAll);
+                .runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), uploads -> files.addAll(Futures.getResult(uploads)));
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 
@@ -137,8 +138,8 @@ final class TieringRound {
     private List<WrittenFile> writePass(
             int shard, List<ChangeBlock> blocks, List<ArchiveFile> earlierFiles, int maxLookupCount) {
         try (TaskGroup lookups = new TaskGroup(maxLookupCount)) {
-            List<WrittenFile> writtenFiles = context.writerPool().runJob(() -> {
-                LatestChanges changes = new LatestChanges(table, blocks, context.memory());
+            Future<List<WrittenFile>> uploads = context.writerPool().runJob(() -> {
+                LatestChanges changes = new LatestChanges(table, blocks);
                 KeyDigests keys = changes.getKeys();
                 ScanBounds keyBounds = changes.getKeyBounds();
                 lookups.submit(() -> Stream.concat(
@@ -148,17 +149,17 @@ final class TieringRound {
                         .forEach(file -> lookups.submit(() -> addDeletedRows(file, keys))));
                 DataFileWriter writer = context.createWriter(locations, table, shard);
                 changes.forEachLiveBatch(writer::appendEncodedRows);
-                return writer.finishFiles();
+                return context.writerPool().finishFilesAsync(writer);
             });
             lookups.awaitCompletion();
-            return writtenFiles;
+            return Futures.getResult(uploads);
         }
     }
 
     /** Each slice of the range is written while the next ones are read. */
     private void copyAppendOnlyShard(LogRange range) {
         List<ChangeBlock> blocks = new ArrayList<>();
-        Deque<Future<List<WrittenFile>>> writes = new ArrayDeque<>();
+        Deque<Future<Future<List<WrittenFile>>>> writes = new ArrayDeque<>();
         try {
             readBlocks(range, Long.MAX_VALUE, Long.MAX_VALUE, newBlocks -> {
                 blocks.addAll(newBlocks);
@@ -215,9 +216,9 @@ final class TieringRound {
         return slice;
     }
 
-    private void awaitWrites(Deque<Future<List<WrittenFile>>> writes, int maxPendingCount) {
+    private void awaitWrites(Deque<Future<Future<List<WrittenFile>>>> writes, int maxPendingCount) {
         while (writes.size() > maxPendingCount) {
-            files.addAll(Futures.getResult(writes.getFirst()));
+            files.addAll(Futures.getResult(Futures.getResult(writes.getFirst())));
             var _ = writes.removeFirst();
         }
     }
@@ -233,14 +234,15 @@ final class TieringRound {
         return jobs;
     }
 
-    private List<WrittenFile> writeSlice(List<ChangeBlock> slice, int shard) {
+    private Future<List<WrittenFile>> writeSlice(List<ChangeBlock> slice, int shard) {
         DataFileWriter writer = context.createWriter(locations, table, shard);
         slice.forEach(block -> writer.appendEncodedRows(block.openChanges(table).rows()));
-        return writer.finishFiles();
+        return context.writerPool().finishFilesAsync(writer);
     }
 
-    private void addDeletedRows(ArchiveFile file, KeyDigests keys) {
-        RoaringBitmap rows = context.keyLocator().findRows(table, file, keys);
+    private void addDeletedRows(ArchiveFile file, KeyDigests sortedKeys) {
+        KeyLocator locator = context.keyLocator();
+        RoaringBitmap rows = locator.findRows(table, file, locator.getSearcher(table, file).prepareSearch(sortedKeys));
         if (!rows.isEmpty()) {
             RoaringBitmap earlierRows = context.reader().loadDeletedRows(file);
             if (!earlierRows.contains(rows)) {

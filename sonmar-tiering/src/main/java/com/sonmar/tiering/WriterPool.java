@@ -1,5 +1,10 @@
 package com.sonmar.tiering;
 
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.archive.DataFileWriter;
+import com.google.common.primitives.Ints;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import java.util.ArrayList;
@@ -17,7 +22,11 @@ public final class WriterPool implements AutoCloseable {
     private static final long HEAP_BYTES_PER_THREAD = 512L << 20;
     private static final long MAX_BUFFER_BYTES = 256L << 20;
 
+    /** The total size of the files that are uploaded after their job has left its thread. */
+    private static final long MAX_UPLOAD_BYTES = HeapLimit.WRITER_BUFFERS.getBytes() / 8;
+
     private final ExecutorService executor;
+    private final Semaphore uploadBytes = new Semaphore(Ints.saturatedCast(MAX_UPLOAD_BYTES));
 
     private final int threadCount;
     private final long bufferBytes;
@@ -44,6 +53,16 @@ public final class WriterPool implements AutoCloseable {
 
     <R> Future<R> submitJob(Callable<R> job) {
         return executor.submit(job);
+    }
+
+    /** Ends a job with {@link DataFileWriter#finishFiles}. Its thread waits for the uploads only if they exceed the memory for that. */
+    Future<List<WrittenFile>> finishFilesAsync(DataFileWriter writer) {
+        int byteCount = Ints.saturatedCast(writer.startUploads());
+        if (!uploadBytes.tryAcquire(byteCount)) {
+            return CompletableFuture.completedFuture(writer.finishFiles());
+        }
+        return CompletableFuture.supplyAsync(writer::finishFiles, Thread::startVirtualThread)
+                .whenComplete((_, _) -> uploadBytes.release(byteCount));
     }
 
     public <R> R runJob(Supplier<R> job) {

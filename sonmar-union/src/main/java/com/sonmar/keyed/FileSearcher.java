@@ -1,5 +1,7 @@
 package com.sonmar.keyed;
 
+import com.sonmar.common.batch.BinarySearch;
+import java.util.Arrays;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.IntegerRange;
@@ -80,6 +82,28 @@ public final class FileSearcher {
         }
     }
 
+    /**
+     * Returns those of the ascending {@code sortedKeys} that the file's bounds admit. It starts to index their row groups, since
+     * {@link #matchKeys} would reach and await them one at a time.
+     */
+    public KeyDigests prepareSearch(KeyDigests sortedKeys) {
+        for (int group = 0; group < rowGroups.size() && !needsFilter(); group++) {
+            int index = findFirstKey(sortedKeys, minDigests[group]);
+            if (index < sortedKeys.size() && mayContain(group, sortedKeys.first()[index])) {
+                var _ = cache.loadKeys(table, file, rowGroups.get(group));
+            }
+        }
+        int start = findFirstKey(sortedKeys, fileRange.min());
+        int end = BinarySearch.findPartitionPoint(
+                start, sortedKeys.size(), index -> sortedKeys.first()[index] <= fileRange.max());
+        return end - start == sortedKeys.size()
+                ? sortedKeys
+                : new KeyDigests(
+                        Arrays.copyOfRange(sortedKeys.first(), start, end),
+                        sortedKeys.second() instanceof long[] second ? Arrays.copyOfRange(second, start, end) : null,
+                        end - start);
+    }
+
     /** Indexes all row groups, one at a time, or keeps their indexes from expiring. */
     public void loadIndexes() {
         rowGroups.forEach(rowGroup -> Futures.getResult(cache.loadKeys(table, file, rowGroup)));
@@ -87,6 +111,10 @@ public final class FileSearcher {
 
     void evictIndexes() {
         cache.evictFile(file, rowGroups.size());
+    }
+
+    private static int findFirstKey(KeyDigests sortedKeys, long minDigest) {
+        return BinarySearch.findPartitionPoint(0, sortedKeys.size(), index -> sortedKeys.first()[index] < minDigest);
     }
 
     private boolean needsFilter() {
