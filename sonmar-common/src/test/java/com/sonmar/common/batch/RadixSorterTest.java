@@ -14,11 +14,13 @@ class RadixSorterTest {
     void sortsKeysOfEveryWidthStablyWithNullsLast() {
         Random random = new Random(1);
         for (int unusedBits = 0; unusedBits < Long.SIZE; unusedBits++) {
-            int rowCount = 1 + random.nextInt(2000);
+            int rowCount = 1 + random.nextInt(unusedBits % 4 == 0 ? 60_000 : 2000);
             long[] keys = new long[rowCount];
             boolean[] nulls = new boolean[rowCount];
             for (int row = 0; row < rowCount; row++) {
-                keys[row] = random.nextBoolean() ? random.nextLong() >> unusedBits : keys[random.nextInt(row + 1)];
+                // Outliers leave the other keys in one part of the first pass.
+                int shift = unusedBits % 8 == 0 && row % 100 != 0 ? Math.min(63, unusedBits + 14) : unusedBits;
+                keys[row] = random.nextBoolean() ? random.nextLong() >> shift : keys[random.nextInt(row + 1)];
                 nulls[row] = random.nextInt(10) == 0;
             }
             List<Integer> expected = IntStream.range(0, rowCount)
