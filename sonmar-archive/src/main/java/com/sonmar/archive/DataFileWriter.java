@@ -118,7 +118,9 @@ public final class DataFileWriter {
         }
         RowBuffer.MeasuredRows measured = buffer.measureRows(rows);
         int partCount = Math.clamp(
-                Math.ceilDiv(measured.sizeInBytes() * MIN_BATCHES_PER_BUFFER, Math.max(1, maxBufferBytes)), 1, rowCount);
+                Math.ceilDiv(measured.sizeInBytes() * MIN_BATCHES_PER_BUFFER, Math.max(1, maxBufferBytes)),
+                1,
+                rowCount);
         if (partCount > 1) {
             int partRowCount = Math.ceilDiv(rowCount, partCount);
             for (int start = 0; start < rowCount; start += partRowCount) {

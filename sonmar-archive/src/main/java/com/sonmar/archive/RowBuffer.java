@@ -3,7 +3,6 @@ package com.sonmar.archive;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
-import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +115,8 @@ final class RowBuffer {
                 rowBytes,
                 columnBytes,
                 (long) fixedRowBytes * rows.rowCount()
-                        + Arrays.stream(columnBytes).sum() - sharedValueBytes);
+                        + Arrays.stream(columnBytes).sum()
+                        - sharedValueBytes);
     }
 
     void appendRows(MeasuredRows measured) {

@@ -35,7 +35,8 @@ record ChangeBlock(SpillableBytes bytes, int start, int end, int rowCount, boole
         List<EncodedColumn> columns = new ArrayList<>();
         boolean[] deletes;
         if (isMerged) {
-            table.columns().forEach(_ -> columns.addAll(BatchCodec.openBatch(buffer).columns()));
+            table.columns()
+                    .forEach(_ -> columns.addAll(BatchCodec.openBatch(buffer).columns()));
             deletes = BatchCodec.openBatch(buffer).decodeRows().getColumn(0).nulls();
         } else {
             EncodedChanges changes = EncodedChanges.openPayload(table, buffer);

@@ -1,32 +1,30 @@
 package com.sonmar.tiering;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import com.google.common.primitives.Ints;
-import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.type.Representation;
-import com.sonmar.common.batch.BytesVector;
-import com.sonmar.common.batch.DictionaryVector;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.EncodedBatch;
-import com.sonmar.common.batch.ColumnConcatenator;
-import com.sonmar.common.batch.ArrayPool;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BytesVector;
+import com.sonmar.common.batch.ColumnConcatenator;
+import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Representation;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.entry.EncodedChanges;
-import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the rows of one shard's entries their offsets, and moves them off heap. Small entries are merged into one block. Not thread-safe. */
 final class ChangeBlockWriter {
@@ -82,7 +80,8 @@ final class ChangeBlockWriter {
         List<ChangeBlock> blocks = new ArrayList<>();
         int start = 0;
         for (EncodedBlock block : encodedBlocks) {
-            int end = start + block.parts().stream().mapToInt(part -> part.length).sum();
+            int end =
+                    start + block.parts().stream().mapToInt(part -> part.length).sum();
             if (block.rowCount() > 0) {
                 blocks.add(new ChangeBlock(buffer, start, end, block.rowCount(), block.isMerged()));
             }
@@ -157,13 +156,14 @@ final class ChangeBlockWriter {
         if (entries.isEmpty()) {
             return;
         }
-        int[] buckets = Ints.concat(entries.stream().map(EncodedChanges::buckets).toArray(int[][]::new));
+        int[] buckets =
+                Ints.concat(entries.stream().map(EncodedChanges::buckets).toArray(int[][]::new));
         boolean[] deletes = concatenateDeletes(entries, buckets.length);
         List<EncodedBatch> batches = Transforms.mapList(entries, EncodedChanges::rows);
         List<byte[]> parts = new ArrayList<>();
         for (int column = 0; column < table.columns().size(); column++) {
-            parts.add(encodeColumn(
-                    removeNullsOfDeletes(concatenator.readColumn(batches, column, table.getColumnType(column)), deletes)));
+            parts.add(encodeColumn(removeNullsOfDeletes(
+                    concatenator.readColumn(batches, column, table.getColumnType(column)), deletes)));
         }
         parts.add(encodeColumn(new LongVector(new long[buckets.length], deletes, buckets.length)));
         parts.add(assignOffsets(buckets));

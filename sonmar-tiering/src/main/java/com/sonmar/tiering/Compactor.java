@@ -2,27 +2,42 @@ package com.sonmar.tiering;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.FileBatch;
 import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Rewrites one table's files in passes of bounded size, without committing them. */
 final class Compactor {
+    /** A job has up to 64 small files, whose requests would otherwise hold up the table's rounds one after another. */
+    private static final int READ_PARALLELISM = 32;
+
+    /** The pages that a job fetches at once take this fraction of a writer's buffer, or are those of one row group. */
+    private static final double FETCHED_BUFFER_FRACTION = 0.125;
 
     private final TieringContext context;
     private final ObjectLocations locations;
     /** Outputs of jobs that exceeded the writer's buffer. Merging them again would give as many files. */
     private final Set<String> fullPaths = ConcurrentHashMap.newKeySet();
+
+    private record InputGroup(ArchiveFile file, RowGroup rowGroup, RoaringBitmap deletedRows) {}
 
     Compactor(TieringContext context, ObjectLocations locations) {
         this.context = context;
@@ -51,12 +66,22 @@ final class Compactor {
     private List<WrittenFile> rewriteFiles(TableDefinition table, List<ArchiveFile> inputs) {
         DataFileWriter writer =
                 context.createWriter(locations, table, inputs.getFirst().shard());
-        for (ArchiveFile input : inputs) {
-            if (input.getLiveRowCount() > 0) {
-                context.reader()
-                        .readLiveRows(table, input, StoredColumns.getWholeRowColumns(table), writer::appendRows);
+        List<InputGroup> window = new ArrayList<>();
+        long windowBytes = 0;
+        for (InputGroup group : listInputGroups(table, inputs)) {
+            long pageBytes = context.reader()
+                    .measureColumns(table, group.file, group.rowGroup, StoredColumns.getWholeRowColumns(table))
+                    .pageBytes();
+            if (windowBytes + pageBytes
+                    > FETCHED_BUFFER_FRACTION * context.writerPool().getBufferBytes()) {
+                copyLiveRows(table, window, writer);
+                window.clear();
+                windowBytes = 0;
             }
+            window.add(group);
+            windowBytes += pageBytes;
         }
+        copyLiveRows(table, window, writer);
         List<WrittenFile> outputs = writer.finishFiles();
         List<ArchiveFile> outputFiles = outputs.stream().map(WrittenFile::file).toList();
         checkState(
@@ -68,5 +93,27 @@ final class Compactor {
             outputFiles.forEach(file -> fullPaths.add(file.path()));
         }
         return outputs;
+    }
+
+    private Iterable<InputGroup> listInputGroups(TableDefinition table, List<ArchiveFile> inputs) {
+        return Iterables.concat(TaskGroup.mapConcurrently(
+                inputs.stream().filter(file -> file.getLiveRowCount() > 0).toList(), READ_PARALLELISM, file -> {
+                    RoaringBitmap deletedRows = context.reader().loadDeletedRows(file);
+                    return Transforms.mapList(
+                            context.reader().listRowGroups(table, file, ScanBounds.ALL),
+                            rowGroup -> new InputGroup(file, rowGroup, deletedRows));
+                }));
+    }
+
+    private void copyLiveRows(TableDefinition table, List<InputGroup> groups, DataFileWriter writer) {
+        List<Integer> columns = StoredColumns.getWholeRowColumns(table);
+        List<Iterator<FileBatch>> batchesByGroup = TaskGroup.mapConcurrently(
+                groups,
+                READ_PARALLELISM,
+                group -> context.reader().readRowGroup(table, group.file, group.rowGroup, columns));
+        for (int index = 0; index < groups.size(); index++) {
+            RoaringBitmap deletedRows = groups.get(index).deletedRows;
+            batchesByGroup.get(index).forEachRemaining(rows -> writer.appendRows(rows.selectLiveRows(deletedRows)));
+        }
     }
 }

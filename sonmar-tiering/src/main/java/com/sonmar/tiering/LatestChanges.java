@@ -1,30 +1,27 @@
 package com.sonmar.tiering;
 
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.RadixSorter;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.DataType;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.keyed.KeyHashTable;
 import com.sonmar.keyed.KeyRanges;
-import com.sonmar.keyed.PartitionedKeyIndex;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The last change of each key among the blocks of one shard of a keyed table. */
 final class LatestChanges {

@@ -1,6 +1,5 @@
 package com.sonmar.tiering;
 
-import java.util.concurrent.atomic.LongAdder;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.CutPositions;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +38,10 @@ record RoundPlanner(LogClient log, int maxShardRowCount) {
                 ? (long) Math.ceil(KEYED_PASS_FRACTION * TieringRound.getMaxPassRowCount(maxShardRowCount))
                 : maxShardRowCount;
         long position = estimateEndPosition(
-                new TableLogReader(log, table.id(), shard, SAMPLE_BYTES), start.get(shard), ends.get(shard), maxRowCount);
+                new TableLogReader(log, table.id(), shard, SAMPLE_BYTES),
+                start.get(shard),
+                ends.get(shard),
+                maxRowCount);
         if (position >= ends.get(shard)) {
             return target;
         }

@@ -1,6 +1,5 @@
 package com.sonmar.tiering;
 
-import com.sonmar.keyed.KeyLocator;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
@@ -13,6 +12,7 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.ShardPositions;
 import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.BucketRouter;
@@ -115,7 +115,10 @@ final class TieringRound {
             shards.awaitCompletion();
         }
         context.writerPool()
-                .runJobs(groupSmallSlices(), slice -> writeSlice(slice, ArchiveFile.ANY_SHARD), uploads -> files.addAll(Futures.getResult(uploads)));
+                .runJobs(
+                        groupSmallSlices(),
+                        slice -> writeSlice(slice, ArchiveFile.ANY_SHARD),
+                        uploads -> files.addAll(Futures.getResult(uploads)));
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 
@@ -242,7 +245,8 @@ final class TieringRound {
 
     private void addDeletedRows(ArchiveFile file, KeyDigests sortedKeys) {
         KeyLocator locator = context.keyLocator();
-        RoaringBitmap rows = locator.findRows(table, file, locator.getSearcher(table, file).prepareSearch(sortedKeys));
+        RoaringBitmap rows =
+                locator.findRows(table, file, locator.getSearcher(table, file).prepareSearch(sortedKeys));
         if (!rows.isEmpty()) {
             RoaringBitmap earlierRows = context.reader().loadDeletedRows(file);
             if (!earlierRows.contains(rows)) {

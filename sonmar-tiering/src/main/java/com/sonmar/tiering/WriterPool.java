@@ -1,18 +1,18 @@
 package com.sonmar.tiering;
 
-import com.sonmar.archive.WrittenFile;
-import com.sonmar.archive.DataFileWriter;
 import com.google.common.primitives.Ints;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -65,7 +65,8 @@ class LatestChangesTest {
                         offset,
                         offset);
                 for (int column = 0; column < builders.size(); column++) {
-                    builders.get(column).appendObject(deletes[row] && column >= keyColumnCount ? null : values.get(column));
+                    builders.get(column)
+                            .appendObject(deletes[row] && column >= keyColumnCount ? null : values.get(column));
                 }
                 List<Object> key = values.subList(0, keyColumnCount);
                 changedKeys.add(key);

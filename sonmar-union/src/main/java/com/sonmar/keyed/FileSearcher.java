@@ -1,15 +1,15 @@
 package com.sonmar.keyed;
 
-import com.sonmar.common.batch.BinarySearch;
-import java.util.Arrays;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.RowGroup;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +114,8 @@ public final class FileSearcher {
     }
 
     private static int findFirstKey(KeyDigests sortedKeys, long minDigest) {
-        return BinarySearch.findPartitionPoint(0, sortedKeys.size(), index -> sortedKeys.first()[index] < minDigest);
+        return BinarySearch.findPartitionPoint(
+                0, sortedKeys.size(), index -> sortedKeys.first()[index] < minDigest);
     }
 
     private boolean needsFilter() {

@@ -1,7 +1,7 @@
 package com.sonmar.common.batch;
 
-import java.math.RoundingMode;
 import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.util.List;
 
 /** Sorts rows by a 64-bit key, with a stable radix sort over only the bits in which the keys differ. */
