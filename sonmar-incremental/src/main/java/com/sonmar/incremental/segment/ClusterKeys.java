@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -47,6 +48,15 @@ record ClusterKeys(long[] lows, long[] highs) {
             System.arraycopy(values, 0, keys, start, size);
             for (int row = 0; nulls != null && row < size; row++) {
                 keys[start + row] = nulls[row] ? 0 : values[row];
+            }
+            return;
+        }
+        if (column instanceof DictionaryVector encoded && encoded.dictionary().size() < encoded.size()) {
+            long[] entryKeys = new long[encoded.dictionary().size()];
+            computeKeys(encoded.dictionary(), pool, entryKeys, 0);
+            int[] indexes = encoded.indexes();
+            for (int row = 0; row < encoded.size(); row++) {
+                keys[start + row] = entryKeys[indexes[row]];
             }
             return;
         }

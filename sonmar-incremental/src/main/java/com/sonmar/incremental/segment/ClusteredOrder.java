@@ -41,10 +41,7 @@ final class ClusteredOrder {
         this.runsByRow = runsByRow;
         rowCount = keys.size();
         long[] keysByRank = rankKeys(keys, runsByRow);
-        int[] counts = new int[keysByRank.length];
-        for (int row = 0; row < rowCount; row++) {
-            counts[runsByRow[row]]++;
-        }
+        int[] counts = countRanks(keysByRank.length);
         int[] runsByRank = new int[counts.length];
         long[] bounds = new long[2 * Math.min(counts.length, 2 * rowCount / MIN_RUN_ROW_COUNT + 1)];
         int[] ranges = new int[bounds.length];
@@ -61,9 +58,7 @@ final class ClusteredOrder {
                 runsByRank[rank] = run;
             }
         }
-        for (int row = 0; row < rowCount; row++) {
-            runsByRow[row] = runsByRank[runsByRow[row]];
-        }
+        replaceRanks(runsByRank);
         runKeys = Arrays.copyOf(bounds, 2 * run + 2);
         runRows = Arrays.copyOf(ranges, 2 * run + 4);
     }
@@ -114,6 +109,20 @@ final class ClusteredOrder {
         return true;
     }
 
+    private int[] countRanks(int rankCount) {
+        int[] counts = new int[rankCount];
+        for (int row = 0; row < rowCount; row++) {
+            counts[runsByRow[row]]++;
+        }
+        return counts;
+    }
+
+    private void replaceRanks(int[] runsByRank) {
+        for (int row = 0; row < rowCount; row++) {
+            runsByRow[row] = runsByRank[runsByRow[row]];
+        }
+    }
+
     private int getRowCount(int run) {
         return runRows[2 * run + 1] - runRows[2 * run];
     }
@@ -123,11 +132,11 @@ final class ClusteredOrder {
         for (int row = 0; row < rowCount; row++) {
             keysByRun[runsByRow[row]] = keys[row];
         }
-        long[] differences = new long[keysByRun.length];
         for (int row = 0; row < rowCount; row++) {
-            differences[runsByRow[row]] |= keysByRun[runsByRow[row]] ^ keys[row];
+            if (keysByRun[runsByRow[row]] != keys[row]) {
+                keysByRun[runsByRow[row]] = MIXED;
+            }
         }
-        Arrays.setAll(keysByRun, run -> differences[run] == 0 ? keysByRun[run] : MIXED);
         return keysByRun;
     }
 
@@ -139,7 +148,11 @@ final class ClusteredOrder {
             for (int row = 0; row < rowCount; row++) {
                 ranks[row] = (int) (keys[row] - range.min());
             }
-            return LongStream.rangeClosed(range.min(), range.max()).toArray();
+            long[] values = new long[(int) (range.max() - range.min()) + 1];
+            for (int rank = 0; rank < values.length; rank++) {
+                values[rank] = range.min() + rank;
+            }
+            return values;
         }
         long[] distinct = new long[rowCount];
         int count = 0;

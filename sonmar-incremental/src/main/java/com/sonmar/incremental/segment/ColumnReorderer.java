@@ -12,6 +12,7 @@ import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.NarrowPacker;
 import com.sonmar.common.codec.PackedLongs;
 import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.type.ByteString;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class ColumnReorderer {
     private static final int MAX_DICTIONARY_SIZE = 64;
 
+    /** Values within this distance of a column's first one are scattered as ints, which halves the cache misses. */
+    private static final long MAX_NARROW_DISTANCE = 1L << 30;
+
     private final List<EncodedBatch> batches;
     private final int rowCount;
     private final int[] targetRows;
@@ -40,11 +44,15 @@ final class ColumnReorderer {
 
     private final ArrayPool pool;
     private final long[] values;
+    private final int[] distances;
     private final byte[] indexes;
     private final long[] blockValues;
     private boolean @Nullable [] nulls;
 
-    /** The order is that of {@link SegmentScratch#targetRows}. */
+    /** What {@link #distances} are measured from. */
+    private long origin;
+
+    /** The order is that of {@link SegmentScratch#targetRows}. It overwrites the other arrays. */
     ColumnReorderer(List<EncodedBatch> batches, int rowCount, SegmentScratch scratch, ByteSink sink) {
         this.batches = batches;
         this.rowCount = rowCount;
@@ -52,6 +60,7 @@ final class ColumnReorderer {
         targetRows = scratch.targetRows;
         pool = scratch.batchPool;
         values = scratch.values;
+        distances = scratch.runsByRow;
         indexes = scratch.indexes;
         blockValues = scratch.blockValues;
     }
@@ -59,13 +68,19 @@ final class ColumnReorderer {
     SegmentColumn writeColumn(int column, DataType type) {
         nulls = null;
         if (type.getRepresentation() == Representation.LONG) {
+            if (tryScatterDistances(column)) {
+                return packBlocks(
+                        start -> NarrowPacker.writeInts(origin, distances, start, countBlockRows(start), sink), null);
+            }
             scatterLongs(column);
             IntFunction<LongVector> blocks = start -> {
                 System.arraycopy(values, start, blockValues, 0, countBlockRows(start));
                 return createBlock(start);
             };
             return nulls == null
-                    ? packBlocks(blocks, null)
+                    ? packBlocks(
+                            start -> PackedLongs.write(blocks.apply(start).values(), null, countBlockRows(start), sink),
+                            null)
                     : encodeBlocks(
                             start -> VectorCodec.write(blocks.apply(start), VectorCodec.Layout.TRANSIENT, sink),
                             LongSummary.of(new LongVector(values, nulls, rowCount)));
@@ -80,7 +95,7 @@ final class ColumnReorderer {
     BitSet listDistinctValues(LongSummary summary) {
         boolean[] isPresent = new boolean[Math.toIntExact(summary.max() + 1)];
         for (int row = 0; row < rowCount; row++) {
-            isPresent[(int) values[row]] = true;
+            isPresent[(int) origin + distances[row]] = true;
         }
         BitSet distinct = new BitSet();
         IntStream.range(0, isPresent.length).filter(value -> isPresent[value]).forEach(distinct::set);
@@ -91,20 +106,60 @@ final class ColumnReorderer {
         List<ByteString> entries = SegmentDictionaries.listEntries(dictionary);
         List<ByteString> sortedEntries = entries.stream().sorted().toList();
         BytesVector sorted = SegmentDictionaries.internDictionary(sortedEntries);
-        long[] ranks = entries.stream()
-                .mapToLong(entry -> Collections.binarySearch(sortedEntries, entry))
-                .toArray();
-        IntFunction<LongVector> blocks = start -> {
-            int count = countBlockRows(start);
-            for (int row = 0; row < count; row++) {
-                blockValues[row] = ranks[indexes[start + row]];
+        if (!entries.equals(sortedEntries)) {
+            byte[] ranks = new byte[entries.size()];
+            for (int entry = 0; entry < ranks.length; entry++) {
+                ranks[entry] = (byte) Collections.binarySearch(sortedEntries, entries.get(entry));
             }
-            return createBlock(start);
-        };
-        return nulls == null && sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES
-                ? packBlocks(blocks, sorted)
-                : encodeBlocks(
-                        start -> VectorCodec.writeIndexes(sorted, blocks.apply(start), sink), LongSummary.UNKNOWN);
+            replaceIndexes(ranks);
+        }
+        if (nulls == null && sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES) {
+            return packBlocks(start -> NarrowPacker.writeBytes(indexes, start, countBlockRows(start), sink), sorted);
+        }
+        return encodeBlocks(
+                start -> {
+                    int count = countBlockRows(start);
+                    for (int row = 0; row < count; row++) {
+                        blockValues[row] = indexes[start + row];
+                    }
+                    VectorCodec.writeIndexes(sorted, createBlock(start), sink);
+                },
+                LongSummary.UNKNOWN);
+    }
+
+    private void replaceIndexes(byte[] newIndexes) {
+        for (int row = 0; row < rowCount; row++) {
+            indexes[row] = newIndexes[indexes[row]];
+        }
+    }
+
+    /** Returns false as soon as a batch has a NULL, or a value that is too far from the first. */
+    private boolean tryScatterDistances(int column) {
+        int start = 0;
+        for (EncodedBatch batch : batches) {
+            LongVector part = (LongVector) batch.decodeColumn(column, pool);
+            // No distance from such an origin overflows into the narrow range.
+            origin = start == 0 ? Math.clamp(part.values()[0], Long.MIN_VALUE / 2, Long.MAX_VALUE / 2) : origin;
+            boolean isNarrow = (part.nulls() == null || !LongSummary.of(part).hasNulls())
+                    && scatterDistances(part.values(), start, part.size());
+            pool.releaseArrays();
+            if (!isNarrow) {
+                return false;
+            }
+            start += part.size();
+        }
+        return true;
+    }
+
+    /** Returns whether all distances were narrow. */
+    private boolean scatterDistances(long[] source, int start, int count) {
+        long shiftedBits = 0;
+        for (int row = 0; row < count; row++) {
+            long distance = source[row] - origin;
+            distances[targetRows[start + row]] = (int) distance;
+            shiftedBits |= distance + MAX_NARROW_DISTANCE;
+        }
+        return Long.compareUnsigned(shiftedBits, 2 * MAX_NARROW_DISTANCE) < 0;
     }
 
     private void scatterLongs(int column) {
@@ -134,6 +189,7 @@ final class ColumnReorderer {
                     : null;
             BinaryVector entries = entryIndexes == null ? part : ((DictionaryVector) part).dictionary();
             byte[] newIndexes = new byte[entries.size()];
+            boolean keepsIndexes = true;
             for (int entry = 0; entry < newIndexes.length; entry++) {
                 int index = entries.isNull(entry)
                         ? 0
@@ -142,9 +198,10 @@ final class ColumnReorderer {
                     return null;
                 }
                 newIndexes[entry] = (byte) index;
+                keepsIndexes &= index == entry;
             }
             scatterEntries(
-                    newIndexes,
+                    keepsIndexes ? null : newIndexes,
                     entryIndexes == null ? IntStream.range(0, part.size()).toArray() : entryIndexes,
                     start,
                     part.size());
@@ -153,7 +210,14 @@ final class ColumnReorderer {
         return dictionary.size() == 0 ? null : dictionary.build();
     }
 
-    private void scatterEntries(byte[] entries, int[] entryIndexes, int start, int count) {
+    /** Null {@code entries} stand for their own indexes. */
+    private void scatterEntries(byte @Nullable [] entries, int[] entryIndexes, int start, int count) {
+        if (entries == null) {
+            for (int row = 0; row < count; row++) {
+                indexes[targetRows[start + row]] = (byte) entryIndexes[row];
+            }
+            return;
+        }
         for (int row = 0; row < count; row++) {
             indexes[targetRows[start + row]] = entries[entryIndexes[row]];
         }
@@ -181,11 +245,11 @@ final class ColumnReorderer {
                 blockValues, nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count), count);
     }
 
-    private SegmentColumn packBlocks(IntFunction<LongVector> blocks, @Nullable BytesVector dictionary) {
+    /** {@code blockWriter} receives the first row of each block, and returns the range of its values. */
+    private SegmentColumn packBlocks(IntFunction<LongSummary> blockWriter, @Nullable BytesVector dictionary) {
         long[] range = {Long.MAX_VALUE, Long.MIN_VALUE};
         int[] offsets = writeBlocks(start -> {
-            LongVector block = blocks.apply(start);
-            LongSummary summary = PackedLongs.write(block.values(), null, block.size(), sink);
+            LongSummary summary = blockWriter.apply(start);
             range[0] = Math.min(range[0], summary.min());
             range[1] = Math.max(range[1], summary.max());
         });

@@ -28,6 +28,9 @@ final class SegmentDictionaries {
     }
 
     static BytesVector internDictionary(List<ByteString> sortedEntries) {
+        if (SHARED.getIfPresent(sortedEntries) instanceof BytesVector shared) {
+            return shared;
+        }
         VectorBuilder builder = new VectorBuilder(DataType.TEXT, sortedEntries.size());
         sortedEntries.forEach(builder::appendObject);
         BytesVector dictionary = (BytesVector) builder.build();

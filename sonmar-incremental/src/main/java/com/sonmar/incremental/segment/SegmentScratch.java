@@ -33,7 +33,8 @@ final class SegmentScratch {
             // The next segment is often slightly larger.
             int capacity = rowCount + rowCount / 4;
             values = new long[capacity];
-            indexes = new byte[capacity];
+            // Packing reads whole words.
+            indexes = new byte[capacity + Long.BYTES];
             runsByRow = new int[capacity];
             targetRows = new int[capacity];
         }

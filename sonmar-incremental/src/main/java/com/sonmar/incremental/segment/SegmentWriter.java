@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** Sorts and encodes rows as segments, one column at a time. Thread-safe. */
 public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium medium) {
@@ -138,11 +137,16 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     }
 
     private static boolean hasShortDictionary(Vector values) {
-        return values instanceof DictionaryVector encoded
-                && IntStream.range(0, encoded.dictionary().size())
-                        .allMatch(entry -> encoded.dictionary().getEnd(entry)
-                                        - encoded.dictionary().getStart(entry)
-                                <= ExcessBytes.VALUE_BYTES);
+        if (!(values instanceof DictionaryVector encoded)) {
+            return false;
+        }
+        int maxLength = 0;
+        for (int entry = 0; entry < encoded.dictionary().size(); entry++) {
+            maxLength = Math.max(
+                    maxLength,
+                    encoded.dictionary().getEnd(entry) - encoded.dictionary().getStart(entry));
+        }
+        return maxLength <= ExcessBytes.VALUE_BYTES;
     }
 
     private ClusteredOrder sortRows(List<EncodedBatch> batches, SegmentScratch scratch) {

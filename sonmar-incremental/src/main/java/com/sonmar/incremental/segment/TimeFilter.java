@@ -1,8 +1,10 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.incremental.time.TimeRanges;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects and divides encoded rows by their time. */
 final class TimeFilter {
+    /** A vectorized pass over a batch for each of this many parts costs less than one that branches on each row. */
+    private static final int MAX_SELECTED_PART_COUNT = 6;
+
     private TimeFilter() {}
 
     /** Returns the time of each of {@code rows}, in an array that may be longer. Without a column, all are NULL. */
@@ -58,6 +63,7 @@ final class TimeFilter {
                         batch,
                         layout.readTimes(batch, pool),
                         boundaries,
+                        pool,
                         (part, selected) -> parts.get(part).getRows(isRemoval).add(selected));
                 pool.releaseArrays();
             }
@@ -84,6 +90,40 @@ final class TimeFilter {
     }
 
     private static void divideBatch(
+            EncodedBatch batch,
+            long[] times,
+            long[] boundaries,
+            ArrayPool pool,
+            BiConsumer<Integer, EncodedBatch> consumer) {
+        LongSummary range = LongSummary.of(new LongVector(times, null, batch.rowCount()));
+        int firstPart = findPart(boundaries, range.min());
+        int lastPart = findPart(boundaries, range.max());
+        if (lastPart <= firstPart) {
+            consumer.accept(lastPart, batch);
+        } else if (lastPart - firstPart < MAX_SELECTED_PART_COUNT) {
+            int[] selected = pool.takeInts(batch.rowCount());
+            for (int part = firstPart; part <= lastPart; part++) {
+                int count = SimdKernels.selectRange(
+                        times,
+                        batch.rowCount(),
+                        part == firstPart ? range.min() : boundaries[part - 1],
+                        part == lastPart ? range.max() : boundaries[part] - 1,
+                        selected);
+                // Equal boundaries make a range that wraps around.
+                if (count > 0 && (part == firstPart || part == lastPart || boundaries[part - 1] < boundaries[part])) {
+                    consumer.accept(part, batch.selectRows(Arrays.copyOf(selected, count), count));
+                }
+            }
+        } else {
+            distributeRows(batch, times, boundaries, consumer);
+        }
+    }
+
+    private static int findPart(long[] boundaries, long time) {
+        return BinarySearch.findPartitionPoint(0, boundaries.length, index -> boundaries[index] <= time);
+    }
+
+    private static void distributeRows(
             EncodedBatch batch, long[] times, long[] boundaries, BiConsumer<Integer, EncodedBatch> consumer) {
         int[] rowParts = new int[batch.rowCount()];
         int[] counts = new int[boundaries.length + 1];
@@ -91,14 +131,10 @@ final class TimeFilter {
         for (int row = 0; row < rowParts.length; row++) {
             long time = times[row];
             if ((part > 0 && time < boundaries[part - 1]) || (part < boundaries.length && time >= boundaries[part])) {
-                part = Math.abs(Arrays.binarySearch(boundaries, time) + 1);
+                part = findPart(boundaries, time);
             }
             rowParts[row] = part;
             counts[part]++;
-        }
-        if (counts[part] == rowParts.length) {
-            consumer.accept(part, batch);
-            return;
         }
         int[][] selections = new int[counts.length][];
         for (int row = rowParts.length - 1; row >= 0; row--) {
