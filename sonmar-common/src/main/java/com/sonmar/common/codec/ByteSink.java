@@ -56,6 +56,10 @@ public final class ByteSink {
         reserve(Integer.BYTES).putInt(value);
     }
 
+    void putVarint(long unsignedValue) {
+        Varints.writeUnsigned(reserve(Varints.MAX_BYTES), unsignedValue);
+    }
+
     /** Writes the length and then the bytes. */
     public void putBytes(byte[] bytes) {
         reserve(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);

@@ -46,7 +46,7 @@ public final class PackedLongs {
         this(buffer, start, size, bitWidth, 0);
     }
 
-    private PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth, long base) {
+    PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth, long base) {
         this.buffer = buffer;
         this.start = start;
         this.size = size;
@@ -66,23 +66,30 @@ public final class PackedLongs {
         boolean isEmpty = summary.min() > summary.max();
         long min = isEmpty ? 0 : summary.min();
         long max = isEmpty ? 0 : summary.max();
-        int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-        if (width > SimdKernels.MAX_UNALIGNED_WIDTH) {
-            width = Long.SIZE;
-        }
+        int width = selectBitWidth(min, max);
         int byteCount = getByteCount(count, width);
         ByteBuffer buffer =
                 sink.reserve(Long.BYTES + 1 + byteCount).putLong(min).put((byte) width);
         byte[] bytes = buffer.array();
         int index = buffer.position();
         buffer.position(index + byteCount);
-        if (width > 0) {
-            long[] packed = nulls == null ? values : replaceNulls(values, nulls, count, min);
-            int end = width <= Byte.SIZE ? count & -Byte.SIZE : 0;
-            packOctets(packed, end, min, width, bytes, index);
-            packWords(packed, end, count, min, width, bytes, index + end / Byte.SIZE * width);
-        }
+        long[] packed = nulls == null || width == 0 ? values : replaceNulls(values, nulls, count, min);
+        packValues(packed, count, min, width, bytes, index);
         return summary;
+    }
+
+    static int selectBitWidth(long min, long max) {
+        int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        return width > SimdKernels.MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
+    }
+
+    /** Writes at most {@link #getByteCount} bytes from {@code start} on. Those after the last value are zeros. */
+    static void packValues(long[] values, int count, long min, int width, byte[] bytes, int start) {
+        if (width > 0) {
+            int end = width <= Byte.SIZE ? count & -Byte.SIZE : 0;
+            packOctets(values, end, min, width, bytes, start);
+            packWords(values, end, count, min, width, bytes, start + end / Byte.SIZE * width);
+        }
     }
 
     private static long[] replaceNulls(long[] values, boolean[] nulls, int count, long replacement) {

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class VectorCodec {
     static final int LONGS = 0;
     static final int DOUBLES = 1;
-    private static final int BYTES = 2;
+    static final int BYTES = 2;
     static final int DICTIONARY = 3;
-    private static final int OBJECTS = 4;
+    static final int OBJECTS = 4;
 
     // These two occur only in the transient layout.
     private static final int UNCOMPRESSED_BYTES = 5;
@@ -42,7 +42,7 @@ public final class VectorCodec {
     private VectorCodec() {}
 
     public enum Layout {
-        /** The log's: equal values give equal bytes, and text is compressed. */
+        /** Equal values give equal bytes, and text is compressed. */
         CANONICAL,
         /** For caches, messages and temporary files: text is not compressed, and unscaled decimals stay so. */
         TRANSIENT
@@ -58,9 +58,7 @@ public final class VectorCodec {
             }
             case DoubleVector doubles -> {
                 sink.putByte(DOUBLES);
-                long[] bits = new long[size];
-                Arrays.setAll(bits, row -> Double.doubleToLongBits(doubles.values()[row]));
-                PackedLongs.write(bits, doubles.nulls(), size, sink);
+                PackedLongs.write(toBits(doubles), doubles.nulls(), size, sink);
             }
             case BinaryVector binary -> SharedArrays.borrowPool(pool -> writeBinary(binary, layout, sink, pool));
             case ObjectVector objects
@@ -126,7 +124,13 @@ public final class VectorCodec {
         };
     }
 
-    private static double[] toDoubles(long[] bits, int count, ArrayPool pool) {
+    static long[] toBits(DoubleVector doubles) {
+        long[] bits = new long[doubles.size()];
+        Arrays.setAll(bits, row -> Double.doubleToLongBits(doubles.values()[row]));
+        return bits;
+    }
+
+    static double[] toDoubles(long[] bits, int count, ArrayPool pool) {
         double[] values = pool.takeDoubles(count);
         for (int i = 0; i < count; i++) {
             values[i] = Double.longBitsToDouble(bits[i]);
@@ -173,6 +177,10 @@ public final class VectorCodec {
     }
 
     private static void writeNulls(Vector vector, ByteSink sink) {
+        sink.putBytes(packNulls(vector));
+    }
+
+    static byte[] packNulls(Vector vector) {
         BitSet bits = new BitSet();
         boolean[] nulls = vector.nulls();
         for (int row = 0; nulls != null && row < vector.size(); row++) {
@@ -180,11 +188,11 @@ public final class VectorCodec {
                 bits.set(row);
             }
         }
-        sink.putBytes(bits.toByteArray());
+        return bits.toByteArray();
     }
 
     /** {@code bits} omits its trailing zero bytes. */
-    private static boolean @Nullable [] readNulls(byte[] bits, int @Nullable [] rows, int count, ArrayPool pool) {
+    static boolean @Nullable [] readNulls(byte[] bits, int @Nullable [] rows, int count, ArrayPool pool) {
         if (bits.length == 0) {
             return null;
         }
@@ -248,11 +256,15 @@ public final class VectorCodec {
     private static void writePlainBytes(BinaryVector vector, ByteSink sink) {
         long[] lengths = getLengths(vector);
         PackedLongs.write(lengths, null, lengths.length, sink);
-        byte[] data = concatenateRows(vector, lengths);
-        sink.putBytes(data.length < MIN_COMPRESSED_SIZE ? data : Zstd.compress(data, COMPRESSION_LEVEL));
+        sink.putBytes(compressRows(vector, lengths));
     }
 
-    private static long[] getLengths(BinaryVector vector) {
+    static byte[] compressRows(BinaryVector vector, long[] lengths) {
+        byte[] data = concatenateRows(vector, lengths);
+        return data.length < MIN_COMPRESSED_SIZE ? data : Zstd.compress(data, COMPRESSION_LEVEL);
+    }
+
+    static long[] getLengths(BinaryVector vector) {
         long[] lengths = new long[vector.size()];
         for (int row = 0; row < lengths.length; row++) {
             lengths[row] = vector.isNull(row) ? 0 : vector.getEnd(row) - vector.getStart(row);
@@ -273,12 +285,18 @@ public final class VectorCodec {
     }
 
     private static BytesVector readPlainBytes(ByteBuffer buffer, boolean @Nullable [] nulls, int size) {
-        long[] lengths = new PackedLongs(buffer, size).readLongs(null, size, ArrayPool.createAllocating());
+        PackedLongs lengths = new PackedLongs(buffer, size);
+        return decompressRows(lengths, ByteSink.readBytes(buffer), nulls);
+    }
+
+    /** {@code data} is a result of {@link #compressRows}. */
+    static BytesVector decompressRows(PackedLongs packedLengths, byte[] data, boolean @Nullable [] nulls) {
+        int size = packedLengths.getSize();
+        long[] lengths = packedLengths.readLongs(null, size, ArrayPool.createAllocating());
         int[] offsets = new int[size + 1];
         for (int row = 0; row < size; row++) {
             offsets[row + 1] = offsets[row] + (int) lengths[row];
         }
-        byte[] data = ByteSink.readBytes(buffer);
         return new BytesVector(
                 offsets[size] < MIN_COMPRESSED_SIZE ? data : Zstd.decompress(data, offsets[size]),
                 offsets,

@@ -179,7 +179,7 @@ record LegacyWrite(LogClient log, IdempotencyKey key, String logKey, RequestRegi
     private static HashCode digestParts(List<Part> parts) {
         Hasher digest = Hashing.sha256().newHasher();
         for (Part part : parts) {
-            byte[] payload = part.getPayload();
+            byte[] payload = part.getChanges().encodeVersion1(part.table());
             digest.putInt(part.shard()).putInt(payload.length).putBytes(payload);
         }
         return digest.hash();

@@ -88,7 +88,7 @@ class LegacyWriteTest extends WriteFixture {
                 Math.floorMod(Hashing.murmur3_128().hashUnencodedChars(logKey).asLong(), UNBUCKETED.bucketCount());
         int shard = bucket % FakeCluster.SHARD_COUNT;
         byte[] payload = new RowChanges(Batch.of(LongVector.of(1), LongVector.of(2)), new int[] {bucket}, null)
-                .encode(UNBUCKETED);
+                .encodeVersion1(UNBUCKETED);
         HashCode digest = Hashing.sha256()
                 .newHasher()
                 .putInt(shard)

@@ -67,8 +67,17 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
         return entry.catalogVersion() < table.truncateVersion();
     }
 
-    /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the {@link EntryColumns}. */
     public byte[] encode(TableDefinition table) {
+        return BatchCodec.encodeCompact(toEntryBatch(table));
+    }
+
+    /** Returns the payload of releases up to 0.4.0. Those before 0.4.0 stored its digest. */
+    public byte[] encodeVersion1(TableDefinition table) {
+        return BatchCodec.encode(toEntryBatch(table));
+    }
+
+    /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the {@link EntryColumns}. */
+    private Batch toEntryBatch(TableDefinition table) {
         long[] operations = new long[getRowCount()];
         for (int row = 0; row < operations.length; row++) {
             operations[row] = buckets[row] * 2L + (isDelete(row) ? 1 : 0);
@@ -76,7 +85,7 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
         List<Vector> columns = new ArrayList<>();
         columns.add(LongVector.of(operations));
         columns.addAll(EntryColumns.toEntryColumns(table, rows));
-        return BatchCodec.encode(new Batch(columns, operations.length));
+        return new Batch(columns, operations.length);
     }
 
     public int getRowCount() {
