@@ -1,6 +1,7 @@
 package com.sonmar.log;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The reading part of a {@link LogClient}. */
@@ -15,6 +16,20 @@ public interface LogReader {
 
     /** Reads committed data entries. It fails with SQLSTATE 72000 if {@code fromPosition} has been trimmed. */
     CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /**
+     * Is like {@link #read}, for a process that follows the ends of several shards. It asks as few nodes as possible.
+     *
+     * @param readerIndex selects those nodes; consecutive values spread the processes evenly over them
+     */
+    default CompletableFuture<PollResult> pollShard(ReadRequest request, int readerIndex) {
+        return read(request).thenApply(result -> new PollResult(result, List.of()));
+    }
+
+    /** Returns the latest cut that has arrived with this reader's polls, without a remote call. It is committed, but need not be fresh. */
+    default Optional<List<Long>> findPolledCut() {
+        return Optional.empty();
+    }
 
     /**
      * Returns a position from {@code start} to the committed {@code end}, after which that range of {@code shard} has no entry of the table.

@@ -13,6 +13,7 @@ import com.sonmar.log.LogPart;
 import com.sonmar.log.LogRegister;
 import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
+import com.sonmar.log.PollResult;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
@@ -30,15 +31,25 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         return walClient
                 .read(request)
+                .exceptionallyAsync(failure -> readOffloadedEntries(request, failure), Thread::startVirtualThread);
+    }
+
+    @Override
+    public CompletableFuture<PollResult> pollShard(ReadRequest request, int readerIndex) {
+        return walClient
+                .pollShard(request, readerIndex)
                 .exceptionallyAsync(
-                        failure -> {
-                            SonmarException error = SonmarException.from(failure);
-                            if (error.getState() != SqlState.SNAPSHOT_TOO_OLD) {
-                                throw error;
-                            }
-                            return offloadStore.readEntries(request);
-                        },
+                        failure -> new PollResult(readOffloadedEntries(request, failure), List.of()),
                         Thread::startVirtualThread);
+    }
+
+    /** Throws {@code walFailure} unless it reports a trimmed position. */
+    private ReadResult readOffloadedEntries(ReadRequest request, Throwable walFailure) {
+        SonmarException error = SonmarException.from(walFailure);
+        if (error.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+            throw error;
+        }
+        return offloadStore.readEntries(request);
     }
 
     @Override

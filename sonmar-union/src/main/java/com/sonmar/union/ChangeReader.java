@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -129,6 +130,11 @@ public final class ChangeReader {
     /** See {@link LogReader#findTableEnd}. */
     public long findTableEnd(long tableId, LogRange range) {
         return tails.getLog().findTableEnd(tableId, range.shard(), range.start(), range.end());
+    }
+
+    /** See {@link LogReader#findPolledCut}. */
+    public Optional<List<Long>> findPolledCut() {
+        return tails.getLog().findPolledCut();
     }
 
     /** Waits until the polls have received the committed {@code ranges}, or for {@code timeout}. */

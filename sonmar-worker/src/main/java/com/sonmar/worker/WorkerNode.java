@@ -430,6 +430,9 @@ public final class WorkerNode implements RoleService {
     private void updateOwnership() {
         WorkerAssignment assignment = workers.getAssignment();
         ServingGroup group = assignment.findGroup(context.self());
+        sharedLog.setReaderIndex((int) assignment.listCacheWorkers().stream()
+                .filter(peer -> peer.name().compareTo(context.self().name()) < 0)
+                .count());
         ownership.applyPlan(
                 new ShardOwnership.Plan(
                         assignment.isRegistered(context.self()),

@@ -47,14 +47,14 @@ public final class BatchCodec {
 
     private static byte[] encodeColumns(Batch batch, VectorCodec.Layout layout) {
         return ByteSink.borrowSink(estimateByteCount(batch), sink -> {
-                    sink.putByte(FORMAT_VERSION);
-                    sink.putInt(batch.rowCount());
-                    sink.putInt(batch.columns().size());
-                    for (Vector column : batch.columns()) {
-                        VectorCodec.write(column, layout, sink);
-                    }
-                    return sink.toBytes();
-                });
+            sink.putByte(FORMAT_VERSION);
+            sink.putInt(batch.rowCount());
+            sink.putInt(batch.columns().size());
+            for (Vector column : batch.columns()) {
+                VectorCodec.write(column, layout, sink);
+            }
+            return sink.toBytes();
+        });
     }
 
     public static Batch decode(byte[] bytes) {

@@ -200,7 +200,8 @@ final class CompactLongs {
         };
     }
 
-    private static void patchSelection(PackedLongs outlierRows, PackedLongs outliers, int[] rows, int count, long[] values) {
+    private static void patchSelection(
+            PackedLongs outlierRows, PackedLongs outliers, int[] rows, int count, long[] values) {
         int i = 0;
         for (int index = findLowerBound(outlierRows, rows[0]); index < outlierRows.getSize() && i < count; index++) {
             long outlierRow = outlierRows.getValue(index);

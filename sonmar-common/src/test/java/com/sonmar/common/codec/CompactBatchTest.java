@@ -78,8 +78,10 @@ class CompactBatchTest {
                 List.of(
                         createVector(DataType.BIGINT, rowCount, nullFraction, narrow),
                         createVector(DataType.BIGINT, rowCount, nullFraction, mixed),
-                        createVector(DataType.TEXT, rowCount, nullFraction, () -> ByteString.ofUtf8("é" + narrow.get())),
-                        createVector(DataType.DOUBLE, rowCount, nullFraction, () -> Double.longBitsToDouble(mixed.get())),
+                        createVector(
+                                DataType.TEXT, rowCount, nullFraction, () -> ByteString.ofUtf8("é" + narrow.get())),
+                        createVector(
+                                DataType.DOUBLE, rowCount, nullFraction, () -> Double.longBitsToDouble(mixed.get())),
                         createVector(DataType.INTERVAL, rowCount, nullFraction, () -> new Interval(shift, 1, base)),
                         createVector(DataType.BIGINT, rowCount, 0, () -> (mixed.get() << shift) + base)),
                 rowCount);

@@ -47,7 +47,8 @@ final class ChangeFollower {
         long startNanos = System.nanoTime();
         credit--;
         interval = MIN_INTERVAL;
-        changes.readEntriesBefore(committedPositions.get());
+        changes.readEntriesBefore(
+                source.getContext().changes().findPolledCut().map(Positions::of).orElseGet(committedPositions));
         Duration pause = MIN_ARRIVAL_INTERVAL.minusNanos(System.nanoTime() - startNanos);
         if (pause.isPositive()) {
             Futures.sleep(pause);

@@ -121,7 +121,7 @@ public final class CommitState {
         return lastBarrier;
     }
 
-    List<Long> getPositions() {
+    public List<Long> getPositions() {
         return Longs.asList(positions.clone());
     }
 

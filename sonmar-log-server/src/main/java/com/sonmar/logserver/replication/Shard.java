@@ -247,7 +247,7 @@ public final class Shard<R extends LeaderRole> {
         request.entries().forEach(EntryCodec::verifyChecksum);
         EpochLog log = getOpenLog(request.kind());
         if (request.firstPosition() <= log.getHighestEnd()) {
-            log.storeEntries(request.firstPosition(), request.entries());
+            log.storeReplicatedEntries(request.firstPosition(), request.entries());
         }
         CompletableFuture<PeerProtocol.ReplicateReply> reply = new CompletableFuture<>();
         context.wal().runAfterSync(() -> {

@@ -47,7 +47,8 @@ public record PartReader(EntryReader reader, EntryStore store, CommitIndex index
                     ShardRecord record = shard.getRecord();
                     PositionMap map = getPositionMap(record, fromPosition);
                     if (fromPosition >= map.getEndPosition()) {
-                        return CompletableFuture.completedFuture(new ClientProtocol.ReadReply(List.of(), fromPosition));
+                        return CompletableFuture.completedFuture(
+                                new ClientProtocol.ReadReply(List.of(), fromPosition, List.of()));
                     }
                     return fromPosition < map.getStartPosition()
                             ? readLegacyEntries(record, map, request, reservation)
@@ -156,7 +157,7 @@ public record PartReader(EntryReader reader, EntryStore store, CommitIndex index
                         selectEntries(request, entries, EntryHeader.Kind.DATA, (_, header) -> header.catalogVersion()));
     }
 
-    private static ClientProtocol.ReadReply selectEntries(
+    private ClientProtocol.ReadReply selectEntries(
             ReadRequest request,
             List<byte[]> entries,
             EntryHeader.Kind kind,
@@ -172,6 +173,8 @@ public record PartReader(EntryReader reader, EntryStore store, CommitIndex index
             }
             position++;
         }
-        return new ClientProtocol.ReadReply(selectedEntries, position);
+        List<Long> cutPositions =
+                tableId == null && index.findState() instanceof CommitState state ? state.getPositions() : List.of();
+        return new ClientProtocol.ReadReply(selectedEntries, position, cutPositions);
     }
 }

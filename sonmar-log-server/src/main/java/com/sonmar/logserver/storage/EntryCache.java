@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest entries of a node's leaders, which followers and tailing readers ask for next. They are in one ring buffer,
+ * The newest entries of a node, which followers and tailing readers ask for next. They are in one ring buffer,
  * because the garbage collector would copy separate arrays in each of its pauses.
  */
 final class EntryCache {

@@ -145,6 +145,16 @@ public final class EpochLog {
         storeEntry(highestEnd, entry);
     }
 
+    /** Is like {@link #storeEntries}, for a leader's new entries, which tailing readers ask for next. */
+    public void storeReplicatedEntries(long firstPosition, List<byte[]> entries) {
+        for (long position = Math.max(firstPosition, highestEnd);
+                position < firstPosition + entries.size();
+                position++) {
+            cache.putEntry(toKey(position), entries.get((int) (position - firstPosition)));
+        }
+        storeEntries(firstPosition, entries);
+    }
+
     /** Stores copies from another node, except those that are present or trimmed. */
     public void storeEntries(long firstPosition, List<byte[]> entries) {
         long position = firstPosition;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from the leader. Any holder of a committed part can serve it, so retries rotate through them. */
 abstract class CommittedReadCall<T> extends ShardCall<T, T> {
@@ -26,9 +27,19 @@ abstract class CommittedReadCall<T> extends ShardCall<T, T> {
         super(context, Objects.checkIndex(shard, context.getCommitShard()));
     }
 
+    /** Returns the follower that gets the next attempt, or null to continue the rotation. */
+    @Nullable
+    Replica selectFollower(ShardRecord record) {
+        return null;
+    }
+
     /** Sends one attempt. {@code createRequest} gets the time, up to {@code maxWait}, for which the node may hold it. */
     final <Q, R> CompletableFuture<R> callHolder(
             ShardRecord record, RpcMethod<Q, R> method, Duration maxWait, Function<Duration, Q> createRequest) {
+        if (selectFollower(record) instanceof Replica follower) {
+            return context.rpc()
+                    .call(follower.address(), method, createRequest.apply(maxWait), NON_LEADER_TIMEOUT.plus(maxWait));
+        }
         List<Replica> holders = record.getHolders();
         holderIndex = record.epoch().number() == rotationEpoch ? (holderIndex + 1) % holders.size() : 0;
         rotationEpoch = record.epoch().number();

@@ -2,6 +2,7 @@ package com.sonmar.log.client;
 
 import com.google.common.collect.Comparators;
 import com.sonmar.log.DataEntry;
+import com.sonmar.log.PollResult;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.protocol.ClientProtocol;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads committed entries. */
-final class ReadCall extends CommittedReadCall<ReadResult> {
+class ReadCall extends CommittedReadCall<PollResult> {
     /** Readers poll an idle shard for this long. A longer wait is for an entry that is known to be committed. */
     private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(1);
 
@@ -28,7 +29,7 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
     }
 
     @Override
-    CompletableFuture<ReadResult> sendAttempt(ShardRecord record) {
+    CompletableFuture<PollResult> sendAttempt(ShardRecord record) {
         return callHolder(
                         record,
                         ClientProtocol.READ,
@@ -39,8 +40,10 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
     }
 
     @Override
-    void onReply(ReadResult reply) {
-        if (reply.nextPosition() == request.fromPosition() && getRemainingWait().isPositive()) {
+    void onReply(PollResult reply) {
+        context.raiseCommittedEnds(reply.cutPositions());
+        if (reply.read().nextPosition() == request.fromPosition()
+                && getRemainingWait().isPositive()) {
             startAttempt();
         } else {
             result.complete(reply);
@@ -59,7 +62,7 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
         return Comparators.min(request.maxWait(), MAX_EXPECTED_WAIT);
     }
 
-    private static ReadResult decodeReply(ClientProtocol.ReadReply reply) {
+    private static PollResult decodeReply(ClientProtocol.ReadReply reply) {
         List<DataEntry> entries = new ArrayList<>(reply.entries().size());
         for (ClientProtocol.PositionedEntry positioned : reply.entries()) {
             EntryCodec.verifyChecksum(positioned.entry());
@@ -71,6 +74,6 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
                     header.rowCount(),
                     EntryCodec.copyPayload(positioned.entry())));
         }
-        return new ReadResult(entries, reply.nextPosition());
+        return new PollResult(new ReadResult(entries, reply.nextPosition()), reply.cutPositions());
     }
 }

@@ -17,6 +17,7 @@ import com.sonmar.log.LogRegister;
 import com.sonmar.log.LogSettings;
 import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
+import com.sonmar.log.PollResult;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
@@ -211,7 +212,15 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest request) {
-        return new ReadCall(context, request).start(context.requestTimeout().plus(request.maxWait()));
+        return new ReadCall(context, request)
+                .start(context.requestTimeout().plus(request.maxWait()))
+                .thenApply(PollResult::read);
+    }
+
+    @Override
+    public CompletableFuture<PollResult> pollShard(ReadRequest request, int readerIndex) {
+        return new PollCall(context, request, readerIndex)
+                .start(context.requestTimeout().plus(request.maxWait()));
     }
 
     @Override

@@ -152,7 +152,7 @@ abstract class ShardCall<R, T> {
                         });
     }
 
-    final void onFailure(SonmarException failure) {
+    void onFailure(SonmarException failure) {
         if (failure.getState() == SqlState.SNAPSHOT_TOO_OLD || failure.getState() == SqlState.DISK_FULL) {
             result.completeExceptionally(failure);
             return;

@@ -127,7 +127,8 @@ public final class ClientProtocol {
 
     public record PositionedEntry(long position, long catalogVersion, byte[] entry) {}
 
-    public record ReadReply(List<PositionedEntry> entries, long nextPosition) {}
+    /** @param cutPositions the node's last commit record if the reply has entries and the read is for all tables; otherwise empty */
+    public record ReadReply(List<PositionedEntry> entries, long nextPosition, List<Long> cutPositions) {}
 
     public record ListTables(int shard, long fromPosition) {}
 }

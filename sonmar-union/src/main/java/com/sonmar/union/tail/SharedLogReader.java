@@ -6,6 +6,7 @@ import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogReader;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.protocol.Proposal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,8 +45,13 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     private final ConcurrentMap<Integer, ShardPoller> pollers = new ConcurrentHashMap<>();
     private final ConcurrentMap<Long, List<Watch>> watchesByTable = new ConcurrentHashMap<>();
     private volatile Set<Integer> ownedShards = Set.of();
+    private volatile int readerIndex;
 
     private record Watch(List<Long> starts, CompletableFuture<Boolean> arrival) {}
+
+    private record PolledCut(List<Long> positions, long positionSum) {
+        static final PolledCut NONE = new PolledCut(List.of(), -1);
+    }
 
     /** An entry's payload is released by its first read, so that no collection copies it. Another reader asks the log. */
     private static final class RetainedEntry {
@@ -72,6 +78,11 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     /** Sets the shards of which this process needs every table's entries. Only those are polled. */
     public void setOwnedShards(Set<Integer> shards) {
         ownedShards = shards;
+    }
+
+    /** See {@link LogReader#pollShard}. */
+    public void setReaderIndex(int index) {
+        readerIndex = index;
     }
 
     @Override
@@ -101,6 +112,17 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         return arrival.copy()
                 .completeOnTimeout(false, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenCompose(_ -> poller.readEntries(request));
+    }
+
+    /** Cuts are totally ordered, so the latest one has the highest sum. */
+    @Override
+    public Optional<List<Long>> findPolledCut() {
+        PolledCut latest = PolledCut.NONE;
+        for (ShardPoller poller : pollers.values()) {
+            PolledCut cut = poller.cut;
+            latest = cut.positionSum > latest.positionSum ? cut : latest;
+        }
+        return Optional.of(latest.positions).filter(positions -> !positions.isEmpty());
     }
 
     @Override
@@ -160,6 +182,7 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
         private long start = Long.MAX_VALUE;
         private volatile long end = -1;
         private long retainedBytes;
+        private volatile PolledCut cut = PolledCut.NONE;
         private volatile CompletableFuture<Boolean> nextArrival = new CompletableFuture<>();
         private volatile long lastUseNanos = System.nanoTime();
 
@@ -238,12 +261,17 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
                 stopPolling();
                 return;
             }
-            handleResult(log.read(new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT)), result -> {
+            ReadRequest request = new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT);
+            handleResult(log.pollShard(request, readerIndex), reply -> {
+                ReadResult result = reply.read();
                 if (countPayloadBytes(result) >= maxShardBytes) {
                     // The poll is behind, as after a large commit. Readers skip other tables' entries until it has
                     // started again.
                     stopPolling();
                     return;
+                }
+                if (!reply.cutPositions().isEmpty()) {
+                    cut = new PolledCut(reply.cutPositions(), Proposal.sumPositions(reply.cutPositions()));
                 }
                 addEntries(position, result).complete(true);
                 notifyWatches(result.entries());

@@ -8,6 +8,7 @@ import com.sonmar.log.DataEntry;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogReader;
+import com.sonmar.log.PollResult;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.TableLogReader;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +50,11 @@ class SharedLogReaderTest {
                         .count());
                 return result;
             });
+        }
+
+        @Override
+        public CompletableFuture<PollResult> pollShard(ReadRequest request, int readerIndex) {
+            return read(request).thenApply(result -> new PollResult(result, List.of(result.nextPosition())));
         }
     }
 
@@ -131,6 +138,21 @@ class SharedLogReaderTest {
         assertThat(laterWatch).isNotDone();
         shared.close();
         assertThat(laterWatch).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void knowsTheCutOfAnEntryWhenItsWatchCompletes() {
+        try (SharedLogReader shared = new SharedLogReader(new CountingLog())) {
+            log.commitParts(0, SMALL_PART);
+            assertThat(shared.findPolledCut()).isEmpty();
+            startPolling(shared);
+            CompletableFuture<Optional<List<Long>>> cut =
+                    shared.watchTable(LARGE_TABLE_ID, List.of(1L)).thenApply(_ -> shared.findPolledCut());
+
+            log.commitParts(0, OTHER_PART);
+
+            assertThat(cut.join()).contains(List.of(2L));
+        }
     }
 
     private static void startPolling(SharedLogReader shared) {
