@@ -71,7 +71,7 @@ final class DiskHistory {
         if (request.purpose() == CacheRequest.CubePurpose.READ_AHEAD || !isInUse(cut)) {
             return Optional.empty();
         }
-        if (!isPanel(request)) {
+        if (!isPanel(request) && !isLiveWindow(view)) {
             return Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD;
@@ -84,7 +84,7 @@ final class DiskHistory {
                         isReadAhead ? TimeRanges.NONE : times,
                         null,
                         isReadAhead ? times.unite(times.findNextPeriods()) : TimeRanges.NONE,
-                        LoadPolicy.WAITING,
+                        new LoadPolicy(true, isPanel(request)),
                         Medium.DISK),
                 memory);
         if (!delta.hasOutput()) {
@@ -95,6 +95,12 @@ final class DiskHistory {
         return Optional.of(CacheResult.ofDelta(
                         CacheOutcome.FROM_DISK, delta.summary().readRowCount(), delta.getAdded(), delta.getRemoved())
                 .withWindows(List.of(new ChangeWindow(times, cut.positions()))));
+    }
+
+    /** The first execution of a window that ends in recent times reads segments too, if repeated queries need its columns and times. */
+    private static boolean isLiveWindow(ViewPlan view) {
+        TimeRanges times = view.conditions().times();
+        return !times.equals(view.findHistory()) && times.getStart(0) > TimeRanges.MIN_TIME;
     }
 
     private Set<CubeDefinition> getShapes(TableCut cut) {

@@ -232,6 +232,10 @@ class CubesTest {
         assertThat(tables.getContext().memory().getSpilledBytes()).isPositive();
         assertThat(readCube("SELECT sum(id) FROM events", NOW, CubePurpose.FIRST_EXECUTION))
                 .isEqualTo(CacheOutcome.FIRST_EXECUTION);
+        String window = "SELECT sum(id) FROM events WHERE t > now() - interval '2 days'";
+        assertThat(readCube(window, NOW, CubePurpose.FIRST_EXECUTION)).isEqualTo(CacheOutcome.FROM_DISK);
+        assertThat(readCube(window + " AND t < now() - interval '1 day'", NOW, CubePurpose.FIRST_EXECUTION))
+                .isEqualTo(CacheOutcome.FIRST_EXECUTION);
     }
 
     @Test
