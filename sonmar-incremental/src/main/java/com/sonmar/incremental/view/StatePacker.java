@@ -26,43 +26,62 @@ final class StatePacker {
 
     private static final long MIN_TABLE_BYTES = 64 << 10;
 
-    /** The rest of the views' budget is for packed states, and for their tables during a step. */
-    private static final double MAX_UNPACKED_FRACTION = 0.75;
+    /** The rest of the views' budget is for the tables of packed states during a step, and for growth until the next pass. */
+    private static final double MAX_RESIDENT_FRACTION = 0.8;
+
+    /** A packed state takes about this part of its table. */
+    private static final double PACKED_FRACTION = 0.25;
 
     private final MemoryPool pool;
     private final Executor threads;
     private volatile Set<IncrementalView> excessViews = Set.of();
 
-    private record Candidate(IncrementalView view, long intervalSeconds, long tableBytes) {}
+    private record Candidate(IncrementalView view, long intervalSeconds, long tableBytes, long packedBytes) {
+        static Candidate of(IncrementalView view) {
+            long tableBytes = view.getTableBytes();
+            return new Candidate(
+                    view,
+                    view.getForecast().estimateIntervalSeconds(),
+                    tableBytes,
+                    view.hasTable()
+                            ? (long) (PACKED_FRACTION * tableBytes)
+                            : view.getSizeInBytes() - view.getPlanBytes());
+        }
+    }
 
     StatePacker(MemoryPool pool, Executor threads) {
         this.pool = pool;
         this.threads = threads;
     }
 
-    /** Packs the idle ones of {@code views}, and chooses those of the others that exceed {@code maxBytes}. One thread calls it. */
+    /** Packs the idle ones of {@code views}, and chooses enough of the others for all to fit in {@code maxBytes}. One thread calls it. */
     void packStates(List<IncrementalView> views, long maxBytes) {
         packStates(views, maxBytes, System.nanoTime());
     }
 
     void packStates(List<IncrementalView> views, long maxBytes, long nowNanos) {
         List<Candidate> active = new ArrayList<>();
+        long totalBytes = 0;
         for (IncrementalView view : views) {
             if (view.getTableBytes() < MIN_TABLE_BYTES) {
+                totalBytes += view.getSizeInBytes();
                 continue;
             }
             boolean isIdle = nowNanos - view.getLastUseNanos() >= IDLE_TIMEOUT.toNanos();
-            if (!isIdle && view.getUsage() != IncrementalView.Usage.STANDBY) {
-                active.add(new Candidate(view, view.getForecast().estimateIntervalSeconds(), view.getTableBytes()));
-            }
             if ((isIdle || excessViews.contains(view))
                     && view.hasTable()
                     && nowNanos - view.getLastStepNanos() >= MIN_TIME_SINCE_STEP.toNanos()
                     && !view.isLocked()) {
                 packState(view);
             }
+            if (isIdle || view.getUsage() == IncrementalView.Usage.STANDBY) {
+                totalBytes += view.getSizeInBytes();
+            } else {
+                active.add(Candidate.of(view));
+                totalBytes += view.getPlanBytes() + active.getLast().tableBytes;
+            }
         }
-        excessViews = findExcessViews(active, (long) (MAX_UNPACKED_FRACTION * maxBytes));
+        excessViews = findExcessViews(active, totalBytes - (long) (MAX_RESIDENT_FRACTION * maxBytes));
     }
 
     /** Call it after each refresh that {@code view} has answered. */
@@ -81,15 +100,15 @@ final class StatePacker {
         }
     }
 
-    /** The cost of each byte that packing frees is proportional to the view's refresh rate. */
-    private static Set<IncrementalView> findExcessViews(List<Candidate> candidates, long maxBytes) {
+    /** Returns views whose packing frees {@code excessBytes}. The cost of each byte is proportional to the view's refresh rate. */
+    private static Set<IncrementalView> findExcessViews(List<Candidate> candidates, long excessBytes) {
         candidates.sort(Comparator.comparingLong(Candidate::intervalSeconds).thenComparingLong(Candidate::tableBytes));
         Set<IncrementalView> excess = new HashSet<>();
-        long byteCount = 0;
-        for (Candidate candidate : candidates) {
-            byteCount += candidate.tableBytes;
-            if (byteCount > maxBytes && candidate.intervalSeconds >= MIN_REFRESH_INTERVAL.toSeconds()) {
+        long freedBytes = 0;
+        for (Candidate candidate : candidates.reversed()) {
+            if (freedBytes < excessBytes && candidate.intervalSeconds >= MIN_REFRESH_INTERVAL.toSeconds()) {
                 excess.add(candidate.view);
+                freedBytes += candidate.tableBytes - candidate.packedBytes;
             }
         }
         return excess;

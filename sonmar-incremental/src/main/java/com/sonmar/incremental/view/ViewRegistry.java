@@ -8,7 +8,9 @@ import com.sonmar.incremental.time.TimeColumn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,11 +27,17 @@ final class ViewRegistry {
 
     private static final int NEAREST_CANDIDATE_COUNT = 16;
 
+    /** The views that were never refreshed compete with the refreshed ones for this part of the budget, and so do the standby copies. */
+    private static final double PROTECTED_FRACTION = 0.1;
+
     private final ConcurrentMap<ViewKey, List<IncrementalView>> viewsByKey = new ConcurrentHashMap<>();
 
     private final long maxAddedBytes;
     private final AtomicLong addedBytes = new AtomicLong();
     private volatile long lastMaxBytes = Long.MAX_VALUE;
+
+    private record Candidate(
+            IncrementalView view, boolean isLocked, IncrementalView.Usage usage, long idleNanos, long sizeInBytes) {}
 
     /** Once the views have grown by {@code maxAddedBytes}, eviction does not wait for the next call of {@link #evictViews}. */
     ViewRegistry(long maxAddedBytes) {
@@ -78,12 +86,12 @@ final class ViewRegistry {
     }
 
     /**
-     * Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed. Then the order is by size times
-     * idle time, so that a few large views do not displace many small ones. Returns the remaining size.
+     * Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed and then the standby copies, as far as
+     * each kind exceeds {@link #PROTECTED_FRACTION}. Otherwise the order is by size times idle time, so that a few large views do
+     * not displace many small ones. Returns the remaining size.
      */
     long evictViews(long maxBytes) {
-        record Candidate(
-                IncrementalView view, boolean isLocked, boolean isExecutedOnce, long idleNanos, long sizeInBytes) {}
+
         lastMaxBytes = maxBytes;
         addedBytes.set(0);
         long nowNanos = System.nanoTime();
@@ -92,15 +100,12 @@ final class ViewRegistry {
                 .forEach(view -> candidates.add(new Candidate(
                         view,
                         view.isLocked(),
-                        view.getUsage() == IncrementalView.Usage.EXECUTED_ONCE,
+                        view.getUsage(),
                         nowNanos - view.getLastUseNanos(),
                         view.getSizeInBytes())));
-        candidates.sort(Comparator.comparing(Candidate::isLocked)
-                .reversed()
-                .thenComparing(Candidate::isExecutedOnce)
-                .thenComparingDouble(candidate -> (double) candidate.sizeInBytes * candidate.idleNanos));
+
         long byteCount = 0;
-        for (Candidate candidate : candidates) {
+        for (Candidate candidate : sortByPriority(candidates, (long) (PROTECTED_FRACTION * maxBytes))) {
             // The removal of a locked view would free no memory.
             if (candidate.isLocked
                     || (byteCount + candidate.sizeInBytes <= maxBytes
@@ -116,6 +121,30 @@ final class ViewRegistry {
             }
         }
         return byteCount;
+    }
+
+    /** Returns {@code candidates} in the order in which they are kept. */
+    private static List<Candidate> sortByPriority(List<Candidate> candidates, long protectedBytes) {
+        candidates.sort(Comparator.comparing(Candidate::isLocked)
+                .reversed()
+                .thenComparingDouble(candidate -> (double) candidate.sizeInBytes * candidate.idleNanos));
+        List<Candidate> sorted = new ArrayList<>();
+        List<Candidate> unprotected = new ArrayList<>();
+        Map<IncrementalView.Usage, Long> bytesByUsage = new EnumMap<>(IncrementalView.Usage.class);
+        for (Candidate candidate : candidates) {
+            long usageBytes = bytesByUsage.getOrDefault(candidate.usage, 0L) + candidate.sizeInBytes;
+            if (candidate.isLocked
+                    || candidate.usage == IncrementalView.Usage.REFRESHED
+                    || usageBytes <= protectedBytes) {
+                bytesByUsage.put(candidate.usage, usageBytes);
+                sorted.add(candidate);
+            } else {
+                unprotected.add(candidate);
+            }
+        }
+        unprotected.sort(Comparator.comparing(candidate -> candidate.usage == IncrementalView.Usage.EXECUTED_ONCE));
+        sorted.addAll(unprotected);
+        return sorted;
     }
 
     private void recordGrowth(long byteCount) {

@@ -4,6 +4,7 @@ import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.LocalWorker;
@@ -86,6 +87,25 @@ class StatePackerTest {
         assertThat(packActiveViews(0, 5, 1)).containsExactly(small);
     }
 
+    @Test
+    void smallNewViewSurvivesUntilItsRefreshWhenTheBudgetIsFull() {
+        long fullBytes =
+                viewsBySize.stream().mapToLong(IncrementalView::getSizeInBytes).sum();
+        String panel = "SELECT count(*) FROM events WHERE t > now() - interval '1 minute'";
+        assertThat(checkPanel(panel, NOW)).isEqualTo(CacheOutcome.FROM_SEGMENTS);
+        assertThat(views.evictViews(fullBytes)).isLessThanOrEqualTo(fullBytes);
+        assertThat(checkPanel(panel, NOW)).isEqualTo(CacheOutcome.REFRESHED);
+    }
+
+    @Test
+    void standbyCopiesCountTowardsTheBudgetOfActiveViews() {
+        IncrementalView small = viewsBySize.getFirst();
+        IncrementalView large = viewsBySize.getLast();
+        large.recordUse(IncrementalView.Usage.STANDBY);
+        assertThat(packActiveViews(large.getSizeInBytes() + small.getSizeInBytes() / 2, 5))
+                .containsExactly(small);
+    }
+
     /** Returns the views that are packed after a refresh, given the refresh intervals of the small and of the large one. */
     private List<IncrementalView> packActiveViews(long maxBytes, int... intervalSeconds) {
         for (int index = 0; index < intervalSeconds.length; index++) {
@@ -117,16 +137,17 @@ class StatePackerTest {
     }
 
     private List<CacheOutcome> checkPanels(long nowMicros) {
+        return Transforms.mapList(PANELS, panel -> checkPanel(panel, nowMicros));
+    }
+
+    private CacheOutcome checkPanel(String panel, long nowMicros) {
         List<CacheOutcome> outcomes = new ArrayList<>();
-        for (String panel : PANELS) {
-            tables.checkQuery(panel, nowMicros, tables.getPositions(), (cut, fragment) -> {
-                CacheResult result = views.refreshView(
-                        new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null),
-                        pool.createBudget());
-                outcomes.add(result.getOutcome());
-                return result.batches();
-            });
-        }
-        return outcomes;
+        tables.checkQuery(panel, nowMicros, tables.getPositions(), (cut, fragment) -> {
+            CacheResult result = views.refreshView(
+                    new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null), pool.createBudget());
+            outcomes.add(result.getOutcome());
+            return result.batches();
+        });
+        return Iterables.getOnlyElement(outcomes);
     }
 }
