@@ -37,12 +37,20 @@ final class ColumnIndexes {
     private long byteCount;
     private long rollupByteCount;
 
+    /** Counts the reads of all columns. Lost updates do no harm. */
+    private long readClock;
+
     private record Entry(Index index, long sizeInBytes, long addedNanos) {}
 
     /** Each {@link SegmentColumn} has one, so that a read needs no lookup. A lost update of a plain field only delays the slices. */
     static final class Index {
         private int readCount;
         private long lastReadNanos;
+
+        // Values of readClock, for the first and the last of the counted reads.
+        private long firstReadClock;
+        private long lastReadClock;
+
         private volatile @Nullable AtomicReferenceArray<@Nullable BitSlices> blocks;
 
         // The index of a segment's first column also has the segment's rollups.
@@ -73,6 +81,10 @@ final class ColumnIndexes {
         long nowNanos = System.nanoTime();
         index.readCount = nowNanos - index.lastReadNanos > IDLE_TIMEOUT.toNanos() ? 1 : index.readCount + 1;
         index.lastReadNanos = nowNanos;
+        index.lastReadClock = ++readClock;
+        if (index.readCount == 1) {
+            index.firstReadClock = index.lastReadClock;
+        }
         if (index.blocks == null && index.readCount >= RETAINING_READ_COUNT) {
             addEntry(index, column.blockOffsets().length - 1, countSlices(segment, columnIndex));
         }
@@ -159,10 +171,26 @@ final class ColumnIndexes {
     private synchronized void addEntry(Index index, int blockCount, int sliceCount) {
         if (index.blocks == null) {
             long sizeInBytes = (long) blockCount * (BLOCK_BYTES + Batch.TARGET_ROW_COUNT / Byte.SIZE * sliceCount);
+            if (byteCount + sizeInBytes > maxBytes && !canDisplaceFirstEntry(index)) {
+                index.readCount = 0;
+                return;
+            }
             index.blocks = new AtomicReferenceArray<>(blockCount);
             entries.add(new Entry(index, sizeInBytes, System.nanoTime()));
             byteCount += sizeInBytes;
             evictSlices();
         }
+    }
+
+    /**
+     * Returns whether all counted reads of {@code candidate} came after the last read of the first entry, and otherwise moves that entry to
+     * the end. Repeated passes over more rows than fit would else evict all slices before their next use.
+     */
+    private boolean canDisplaceFirstEntry(Index candidate) {
+        if (entries.peek() instanceof Entry first && first.index.lastReadClock > candidate.firstReadClock) {
+            entries.add(new Entry(entries.remove().index, first.sizeInBytes, System.nanoTime()));
+            return false;
+        }
+        return true;
     }
 }

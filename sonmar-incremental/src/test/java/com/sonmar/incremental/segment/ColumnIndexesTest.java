@@ -18,6 +18,34 @@ class ColumnIndexesTest {
     /** Each column has 13 slices of 1 KiB, so the limit holds two. */
     @Test
     void retainsRepeatedlyReadColumnsAndEvictsTheOldestBeyondTheLimit(@TempDir Path directory) {
+        Segment segment = writeSegment(directory);
+        ColumnIndexes indexes = new ColumnIndexes(30 << 10);
+        for (int column : segment.layout().columns()) {
+            assertThat(indexes.findBlocks(segment, column)).isNull();
+            assertThat(indexes.findBlocks(segment, column)).isNull();
+            assertThat(indexes.findBlocks(segment, column)).isNotNull();
+        }
+        assertThat(indexes.findBlocks(segment, 0)).isNull();
+        assertThat(indexes.findBlocks(segment, 1)).isNotNull();
+        assertThat(indexes.findBlocks(segment, 2)).isNotNull();
+    }
+
+    @Test
+    void repeatedPassesOverMoreColumnsThanFitKeepTheRetainedOnes(@TempDir Path directory) {
+        Segment segment = writeSegment(directory);
+        ColumnIndexes indexes = new ColumnIndexes(30 << 10);
+        int hitCount = 0;
+
+        for (int pass = 0; pass < 12; pass++) {
+            for (int column : segment.layout().columns()) {
+                hitCount += indexes.findBlocks(segment, column) == null ? 0 : 1;
+            }
+        }
+
+        assertThat(hitCount).isEqualTo(2 * 10);
+    }
+
+    private static Segment writeSegment(Path directory) {
         LongVector values =
                 LongVector.of(LongStream.range(0, Batch.TARGET_ROW_COUNT).toArray());
         SegmentLayout layout = new SegmentLayout(
@@ -26,17 +54,8 @@ class ColumnIndexesTest {
                 SegmentLayout.NONE,
                 SegmentLayout.NONE,
                 List.of());
-        Segment segment = new SegmentWriter(layout, new SpillableMemory(1 << 24, directory), Medium.MEMORY)
+        return new SegmentWriter(layout, new SpillableMemory(1 << 24, directory), Medium.MEMORY)
                 .writeSegments(List.of(EncodedBatch.of(Batch.of(values, values, values))), false)
                 .getFirst();
-        ColumnIndexes indexes = new ColumnIndexes(30 << 10);
-        for (int column : layout.columns()) {
-            assertThat(indexes.findBlocks(segment, column)).isNull();
-            assertThat(indexes.findBlocks(segment, column)).isNull();
-            assertThat(indexes.findBlocks(segment, column)).isNotNull();
-        }
-        assertThat(indexes.findBlocks(segment, 0)).isNull();
-        assertThat(indexes.findBlocks(segment, 1)).isNotNull();
-        assertThat(indexes.findBlocks(segment, 2)).isNotNull();
     }
 }
