@@ -34,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Reads log ranges as the rows that they add and remove. A change of a keyed table removes its key's previous version,
@@ -98,6 +99,14 @@ public final class ChangeReader {
             this.ranges = ranges;
             this.columns = columns;
             this.views = views;
+        }
+
+        /** Returns an upper bound of the changes of all batches. */
+        public long estimateChangeCount() {
+            return IntStream.range(0, ranges.size())
+                    .mapToLong(
+                            index -> views.get(index).narrow(ranges.get(index)).estimateRowCount())
+                    .sum();
         }
 
         public boolean hasNextBatch() {

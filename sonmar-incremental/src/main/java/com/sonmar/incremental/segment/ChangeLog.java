@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.collect.Transforms;
@@ -17,9 +18,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A table's recent changes in some shards, as a chain of {@link ChangeSet}s that is read from the tails on demand. Thread-safe. */
 final class ChangeLog {
@@ -29,7 +33,11 @@ final class ChangeLog {
     /** After this, the read itself waits, and asks the log if the poll is stuck. */
     private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(30);
 
+    /** Of the changes that the snapshot has. New views start from its positions, so the later ones stay however old they are. */
     private static final Duration RETENTION = Duration.ofMinutes(15);
+
+    /** The late rows of this many trimmed sets are worth a merge. */
+    private static final int MIN_TRIMMED_RUN_LENGTH = 16;
 
     /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
     private static final int REQUIRED_BYTES_FACTOR = 5;
@@ -39,8 +47,13 @@ final class ChangeLog {
     private final ChangeReads appends;
     private final LongAdder requestCount = new LongAdder();
 
-    /** Runs repairs and merges, each of which would make the other start over. */
-    private final SingleFlight rewrites = new SingleFlight();
+    private final SingleFlight repairs = new SingleFlight();
+
+    /** Guards {@link #repairEnd}, and is held during a merge. */
+    private final Lock mergeLock = new ReentrantLock();
+
+    /** The end of the window that a repair is reading. That may take a minute, and only the later sets are merged meanwhile. */
+    private @Nullable Positions repairEnd;
 
     /** Never empty. Each set starts where the previous one ends. */
     private volatile List<ChangeSet> sets;
@@ -156,10 +169,11 @@ final class ChangeLog {
         List<ChangeSet> chain = sets;
         while (!isComplete(chain, span, columns, from.times())) {
             TableCut cut = source.getCut();
-            if (!isInTails(cut, span.start())) {
+            if (!isInTails(cut, span.start())
+                    || selectSets(chain, span).stream().anyMatch(set -> set.hasDiscarded(from.times()))) {
                 return false;
             }
-            rewrites.startOrAwait(() -> repairSets(cut, span, columns, from.times()));
+            repairs.startOrAwait(() -> repairSets(cut, span, columns, from.times()));
             chain = sets;
         }
         for (ChangeSet set : selectSets(chain, span)) {
@@ -172,8 +186,7 @@ final class ChangeLog {
 
     /** Like {@link #planReads} for one set. It waits only for the lookups in files of the times of {@code from}. */
     private static boolean planSet(ChangeSet set, ChangeWindow from, Positions to, List<SegmentRead> reads) {
-        if (!set.discardedTimes().isEmpty()
-                && !set.discardedTimes().intersect(from.times()).isEmpty()) {
+        if (set.hasDiscarded(from.times())) {
             return false;
         }
         addReads(set, new LogWindow(from.positions(), to), false, from.times(), reads);
@@ -188,18 +201,43 @@ final class ChangeLog {
         return true;
     }
 
-    /** Merges the newest sets. One thread calls it. */
+    /** Merges the newest sets, and those that have only late rows left. One thread calls it. */
     void mergeSets() {
-        rewrites.runOrAwait(() -> {
+        mergeLock.lock();
+        try {
             updateSets(chain -> chain.replaceAll(ChangeSet::absorbLookups));
-            mergeNewSets();
-        });
+            List<ChangeSet> chain = sets;
+            if (repairEnd instanceof Positions end) {
+                chain = chain.subList(countSetsUpTo(chain, end), chain.size());
+            }
+            if (!chain.isEmpty()) {
+                mergeNewSets(chain);
+                mergeTrimmedSets(chain);
+            }
+        } finally {
+            mergeLock.unlock();
+        }
     }
 
-    private void mergeNewSets() {
-        List<ChangeSet> chain = sets;
-        int newStart = BinarySearch.findPartitionPoint(
-                0, chain.size(), index -> chain.get(index).window().end().isAtOrBefore(mergedEnd));
+    /** Keeps the chain short while tiering lags. */
+    private void mergeTrimmedSets(List<ChangeSet> chain) {
+        int trimmedCount = Lists.transform(chain, ChangeSet::isTrimmed).lastIndexOf(true) + 1;
+        Batching.divideByWeight(chain.subList(0, trimmedCount), ChangeSet::getWeight, FINAL_ROW_COUNT).stream()
+                .map(run -> run.getLast().getWeight() < FINAL_ROW_COUNT ? run : run.subList(0, run.size() - 1))
+                .filter(run -> run.size() >= MIN_TRIMMED_RUN_LENGTH
+                        && run.stream()
+                                .allMatch(
+                                        set -> set.isTrimmed() || set.segments().isEmpty()))
+                .forEach(this::mergeRun);
+    }
+
+    private void mergeRun(List<ChangeSet> run) {
+        ChangeSet result = combineSets(run);
+        updateSets(current -> replaceSets(current, run, result));
+    }
+
+    private void mergeNewSets(List<ChangeSet> chain) {
+        int newStart = countSetsUpTo(chain, mergedEnd);
         mergedEnd = chain.getLast().window().end();
         long newRowCount = chain.stream()
                 .skip(newStart)
@@ -212,8 +250,7 @@ final class ChangeLog {
             List<ChangeSet> merged =
                     getMergeWeight(run.getLast()) < FINAL_ROW_COUNT ? run : run.subList(0, run.size() - 1);
             if (merged.size() > 1) {
-                ChangeSet result = combineSets(merged);
-                updateSets(current -> replaceSets(current, merged, result));
+                mergeRun(merged);
             }
         }
     }
@@ -223,19 +260,24 @@ final class ChangeLog {
      * {@code requiredStart} may take {@link #REQUIRED_BYTES_FACTOR} times as much.
      */
     void trimSets(long maxBytes, Positions requiredStart) {
-        long nowNanos = System.nanoTime();
+        trimSets(maxBytes, requiredStart, System.nanoTime());
+    }
+
+    void trimSets(long maxBytes, Positions requiredStart, long nowNanos) {
+        Positions coverage = loadCoverage(source.getCut());
         updateSets(chain -> {
             long byteCount = 0;
             for (int index = chain.size() - 2; index >= 0; index--) {
                 long limitBytes = chain.get(index).window().end().isAtOrBefore(requiredStart)
                         ? maxBytes
                         : REQUIRED_BYTES_FACTOR * maxBytes;
-                if (byteCount > limitBytes * 3 / 4
-                        && chain.get(index).discardedTimes().isEmpty()) {
+                if (byteCount > limitBytes * 3 / 4 && !chain.get(index).isTrimmed()) {
                     chain.set(index, chain.get(index).discardLargeSegments());
                 }
                 byteCount += Segment.countBytes(chain.get(index).segments());
-                if (byteCount > limitBytes || nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()) {
+                if (byteCount > limitBytes
+                        || (nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()
+                                && chain.get(index).window().end().isAtOrBefore(coverage))) {
                     chain.subList(0, index + 1).clear();
                     break;
                 }
@@ -244,7 +286,16 @@ final class ChangeLog {
     }
 
     private boolean isInTails(TableCut cut, Positions positions) {
-        return source.getContext().snapshots().loadCoverage(cut.entry()).isAtOrBefore(positions);
+        return loadCoverage(cut).isAtOrBefore(positions);
+    }
+
+    private Positions loadCoverage(TableCut cut) {
+        return source.getContext().snapshots().loadCoverage(cut.entry());
+    }
+
+    private static int countSetsUpTo(List<ChangeSet> chain, Positions end) {
+        return BinarySearch.findPartitionPoint(
+                0, chain.size(), index -> chain.get(index).window().end().isAtOrBefore(end));
     }
 
     private static void addReads(
@@ -260,8 +311,7 @@ final class ChangeLog {
     }
 
     private static List<ChangeSet> selectSets(List<ChangeSet> chain, LogWindow span) {
-        int start = BinarySearch.findPartitionPoint(
-                0, chain.size(), index -> chain.get(index).window().end().isAtOrBefore(span.start()));
+        int start = countSetsUpTo(chain, span.start());
         return chain.subList(
                 start,
                 BinarySearch.findPartitionPoint(
@@ -280,52 +330,69 @@ final class ChangeLog {
         return chain.getFirst().window().start().isAtOrBefore(span.start());
     }
 
-    /** Reads the sets of {@code span} again that lack a column or a lookup, and the changes that precede the chain. */
+    /** Reads some sets of {@code span} again that lack a column or a lookup, or the changes that precede the chain. */
     private void repairSets(TableCut cut, LogWindow span, List<Integer> columns, TimeRanges times) {
-        List<ChangeSet> chain = sets;
-        if (isComplete(chain, span, columns, times)) {
-            return;
-        }
-        List<ChangeSet> stale = selectSets(chain, span).stream()
-                .filter(set -> set.lacksRows(columns, times))
-                .toList();
-        Positions coverage = source.getContext().snapshots().loadCoverage(cut.entry());
-        if (!stale.isEmpty() && coverage.isAtOrBefore(stale.getFirst().window().start())) {
-            List<ChangeSet> replaced =
-                    chain.subList(chain.indexOf(stale.getFirst()), chain.indexOf(stale.getLast()) + 1);
-            ChangeSet set = reader.readSet(
-                    cut,
-                    new LogWindow(
-                            stale.getFirst().window().start(),
-                            stale.getLast().window().end()),
-                    columns,
-                    times);
-            updateSets(current -> replaceSets(current, replaced, set));
-            return;
-        }
-        // The last stale set and all earlier ones are replaced by what the tails still have.
-        Positions chainStart = chain.getFirst().window().start();
-        Positions end = stale.isEmpty() ? chainStart : stale.getLast().window().end();
-        if (!coverage.isAtOrBefore(end)) {
-            end = chain.getLast().window().end();
-        }
-        ChangeSet set =
-                reader.readSet(cut, new LogWindow(chainStart.min(span.start()).max(coverage), end), columns, times);
-        updateSets(current -> {
-            int count = BinarySearch.findPartitionPoint(
-                    0,
-                    current.size(),
-                    index -> current.get(index)
-                            .window()
-                            .end()
-                            .isAtOrBefore(set.window().end()));
-            // Otherwise a trim has moved the boundary, and the caller tries again.
-            if (count == current.size()
-                    || current.get(count).window().start().equals(set.window().end())) {
-                current.subList(0, count).clear();
-                current.addFirst(set);
+        Positions coverage = loadCoverage(cut);
+        LogWindow window;
+        mergeLock.lock();
+        try {
+            List<ChangeSet> chain = sets;
+            if (isComplete(chain, span, columns, times)) {
+                return;
             }
-        });
+            window = planRepair(chain, span, coverage, set -> set.lacksRows(columns, times));
+            repairEnd = window.end();
+        } finally {
+            mergeLock.unlock();
+        }
+        try {
+            ChangeSet set = reader.readSet(cut, window, columns, times);
+            updateSets(current -> installRepairedSet(current, set));
+        } finally {
+            mergeLock.lock();
+            repairEnd = null;
+            mergeLock.unlock();
+        }
+    }
+
+    /** Trimmed sets are read apart from complete ones, since a window that does not fit would lose the rows of both. */
+    private static LogWindow planRepair(
+            List<ChangeSet> chain, LogWindow span, Positions coverage, Predicate<ChangeSet> isStale) {
+        Positions chainStart = chain.getFirst().window().start();
+        if (!chainStart.isAtOrBefore(span.start())) {
+            return new LogWindow(
+                    chainStart.min(span.start()).max(coverage),
+                    coverage.isAtOrBefore(chainStart)
+                            ? chainStart
+                            : chain.getLast().window().end());
+        }
+        List<ChangeSet> stale = selectSets(chain, span).stream().filter(isStale).toList();
+        Positions end = stale.stream()
+                .takeWhile(set -> set.isTrimmed() == stale.getFirst().isTrimmed())
+                .toList()
+                .getLast()
+                .window()
+                .end();
+        return new LogWindow(
+                stale.getFirst().window().start().max(coverage),
+                coverage.isAtOrBefore(end) ? end : chain.getLast().window().end());
+    }
+
+    /** Does nothing if a trim has removed the end of {@code set}, and the caller then tries again. */
+    private static void installRepairedSet(List<ChangeSet> chain, ChangeSet set) {
+        int end = countSetsUpTo(chain, set.window().end());
+        if (end < chain.size()
+                && !chain.get(end).window().start().equals(set.window().end())) {
+            return;
+        }
+        // A set that starts at the snapshot, within another one, replaces all earlier ones too.
+        int start = countSetsUpTo(chain, set.window().start());
+        if (start >= end
+                || !chain.get(start).window().start().equals(set.window().start())) {
+            start = 0;
+        }
+        chain.subList(start, end).clear();
+        chain.add(start, set);
     }
 
     private ChangeSet combineSets(List<ChangeSet> merged) {
@@ -349,20 +416,21 @@ final class ChangeLog {
                         window,
                         columns,
                         segments,
-                        TimeRanges.NONE,
+                        merged.stream().map(ChangeSet::discardedTimes).reduce(TimeRanges.NONE, TimeRanges::unite),
                         List.of(),
                         merged.getLast().createdNanos())
                 .withLookups(
                         merged.stream().flatMap(set -> set.lookups().stream()).toList());
     }
 
-    /** A set that has lost segments is never merged. */
+    /** A set that has lost segments is not merged with a complete one. */
     private static long getMergeWeight(ChangeSet set) {
-        return set.discardedTimes().isEmpty() ? set.getWeight() : FINAL_ROW_COUNT;
+        return set.isTrimmed() ? FINAL_ROW_COUNT : set.getWeight();
     }
 
     private static void replaceSets(List<ChangeSet> chain, List<ChangeSet> replaced, ChangeSet replacement) {
-        int start = Collections.lastIndexOfSubList(chain, replaced);
+        int start = Collections.lastIndexOfSubList(
+                Lists.transform(chain, ChangeSet::window), Lists.transform(replaced, ChangeSet::window));
         if (start >= 0) {
             chain.subList(start, start + replaced.size()).clear();
             chain.add(start, replacement);

@@ -143,6 +143,14 @@ record ChangeSet(
         return mayHaveRows() && !columns.containsAll(requiredColumns);
     }
 
+    boolean isTrimmed() {
+        return !discardedTimes.isEmpty();
+    }
+
+    boolean hasDiscarded(TimeRanges times) {
+        return isTrimmed() && !discardedTimes.intersect(times).isEmpty();
+    }
+
     long getWeight() {
         return Segment.sumWeights(segments);
     }
@@ -163,7 +171,7 @@ record ChangeSet(
     }
 
     /** Returns the start and the end of the times that are not outliers by Tukey's rule. */
-    private static long[] findUsualTimes(List<EncodedBatch> batches, SegmentLayout layout) {
+    static long[] findUsualTimes(List<EncodedBatch> batches, SegmentLayout layout) {
         long[] sample = TimeFilter.sampleTimes(batches, layout, SAMPLE_SIZE);
         long firstQuartile = sample[sample.length / 4];
         long thirdQuartile = sample[sample.length * 3 / 4];

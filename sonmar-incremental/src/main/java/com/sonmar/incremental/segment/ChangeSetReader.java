@@ -54,22 +54,64 @@ final class ChangeSetReader {
         this.maxBatchBytes = maxBatchBytes;
     }
 
-    /** The result has {@code requiredColumns}, and skips no lookup for {@code requiredTimes}; or it has discarded all times. */
+    /** The result has {@code requiredColumns}, and skips no lookup for {@code requiredTimes}; unless it has discarded them. A window that exceeds the limit keeps at most its late rows. */
     ChangeSet readSet(TableCut cut, LogWindow window, List<Integer> requiredColumns, TimeRanges requiredTimes) {
         List<Integer> columns = source.listColumns(requiredColumns);
         return discardIfOversized(window, () -> {
-            ChangeReader.Cursor cursor = source.getContext()
-                    .changes()
-                    .openChanges(cut.entry(), window.start().listRanges(window.end(), source.getShards()), columns);
+            ChangeReader.Cursor cursor = openChanges(cut, window, columns);
             ChangeSet set = readBatch(cursor, window, columns, requiredTimes);
             while (cursor.hasNextBatch()) {
-                if (Segment.countBytes(set.segments()) > maxSetBytes) {
-                    return ChangeSet.createDiscarded(window);
+                if (isOversized(set, cursor)) {
+                    return readLateRows(cut, window, columns);
                 }
                 set = set.absorbLookups().appendBatch(readBatch(cursor, window, columns, requiredTimes));
             }
             return set;
         });
+    }
+
+    /** An append-only window's size is extrapolated from its first batches, so that no more rows are written in vain. */
+    private boolean isOversized(ChangeSet set, ChangeReader.Cursor cursor) {
+        double factor = source.getTable().isKeyed()
+                ? 1
+                : (double) cursor.estimateChangeCount() / Math.max(1, Segment.countRows(set.segments()));
+        return Segment.countBytes(set.segments()) * factor > maxSetBytes;
+    }
+
+    private ChangeReader.Cursor openChanges(TableCut cut, LogWindow window, List<Integer> columns) {
+        return source.getContext()
+                .changes()
+                .openChanges(cut.entry(), window.start().listRanges(window.end(), source.getShards()), columns);
+    }
+
+    /** With the late rows, a state of older times can still catch up. */
+    private ChangeSet readLateRows(TableCut cut, LogWindow window, List<Integer> columns) {
+        SegmentLayout layout =
+                source.createWriter(ChangeSet.appendLogColumns(columns)).layout();
+        if (source.getTable().isKeyed() || layout.timeColumn() == SegmentLayout.NONE) {
+            return ChangeSet.createDiscarded(window);
+        }
+        ChangeReader.Cursor cursor = openChanges(cut, window, columns);
+        ChangeSet set = ChangeSet.create(window, columns, List.of(), TimeRanges.NONE);
+        while (cursor.hasNextBatch()) {
+            if (Segment.countBytes(set.segments()) > maxSetBytes) {
+                return ChangeSet.createDiscarded(window);
+            }
+            try (ChangeBatchMemory memory = new ChangeBatchMemory(source, columns.size(), maxBatchBytes)) {
+                SignedRows rows = cursor.readBatch(memory).rows();
+                if (rows.countRows() > 0) {
+                    long[] usualTimes = ChangeSet.findUsualTimes(rows.added(), layout);
+                    List<SignedRows> parts = TimeFilter.divideRows(rows, layout, usualTimes);
+                    parts.getFirst().addAll(parts.getLast());
+                    set = set.appendBatch(ChangeSet.create(
+                            window,
+                            columns,
+                            createSet(window, columns, parts.getFirst()).segments(),
+                            TimeRanges.of(usualTimes[0], usualTimes[1])));
+                }
+            }
+        }
+        return set;
     }
 
     /** The lookups hold the keys of the batch, so its memory stays reserved until they have ended. */
