@@ -1,4 +1,5 @@
 package com.sonmar.rpc;
+import com.google.common.base.Throwables;
 
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.codec.WireCodec;
@@ -173,7 +174,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        failAllCalls(cause.toString());
+        // BoringSSL reports a refused certificate only in the cause.
+        failAllCalls(Throwables.getRootCause(cause).toString());
         context.close();
     }
 

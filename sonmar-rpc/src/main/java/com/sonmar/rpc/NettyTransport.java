@@ -54,7 +54,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
 
     private final EventLoopGroup eventLoops;
     private final long maxInFlightBytes;
-    private final @Nullable SSLContext tlsContext;
+    private final @Nullable TlsHandlerFactory tlsHandlers;
     private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
@@ -65,7 +65,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private volatile IntSupplier logHash = () -> Frame.NO_LOG;
 
     public NettyTransport(Settings settings) {
-        tlsContext = ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null);
+        tlsHandlers = ClusterTls.load(settings).map(TlsHandlerFactory::new).orElse(null);
         int threadCount = settings.get(RpcSettings.IO_THREADS);
         if (threadCount == 0) {
             threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
@@ -172,15 +172,6 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
         return connection;
     }
 
-    /** Both ends must present a certificate of the cluster's authority. Host names are not compared, since any such certificate has full access. */
-    private static SslHandler createTlsHandler(SSLContext context, Channel channel) {
-        SSLEngine engine = context.createSSLEngine();
-        boolean isAccepted = channel.parent() != null;
-        engine.setUseClientMode(!isAccepted);
-        engine.setNeedClientAuth(isAccepted);
-        return new SslHandler(engine);
-    }
-
     private ChannelInitializer<Channel> createInitializer(Function<Channel, ChannelHandler> createHandler) {
         return new ChannelInitializer<>() {
             @Override
@@ -190,8 +181,8 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
                 // The default allocator frees and zeroes its chunks again and again.
                 channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, MAX_READ_BYTES));
-                if (tlsContext != null) {
-                    channel.pipeline().addLast(createTlsHandler(tlsContext, channel));
+                if (tlsHandlers != null) {
+                    channel.pipeline().addLast(tlsHandlers.createHandler(channel));
                 }
                 channel.pipeline().addLast(new FrameDecoder(), createHandler.apply(channel));
             }

@@ -24,6 +24,7 @@ import javax.net.ssl.X509TrustManager;
 /** A node's key and the cluster's certificate authorities. */
 public final class ClusterTls {
     private final KeyManager[] keyManagers;
+    private final TrustManager[] trustManagers;
     private final List<Certificate> authorities;
     private final SSLContext context;
 
@@ -35,8 +36,9 @@ public final class ClusterTls {
         if (authorities.isEmpty()) {
             throw new GeneralSecurityException("the file has no certificate");
         }
+        trustManagers = createTrustManagers(authorities);
         context = SSLContext.getInstance("TLS");
-        context.init(keyManagers, createTrustManagers(authorities), null);
+        context.init(keyManagers, trustManagers, null);
     }
 
     /** Returns nothing for a cluster without TLS. */
@@ -67,6 +69,11 @@ public final class ClusterTls {
 
     public KeyManager[] getKeyManagers() {
         return keyManagers.clone();
+    }
+
+    /** Trusts only the cluster's authorities. */
+    public TrustManager[] getTrustManagers() {
+        return trustManagers.clone();
     }
 
     /** Trusts the cluster's authorities and the JDK's, for a server that may be inside or outside the cluster. */
