@@ -1,4 +1,12 @@
 package com.sonmar.dispatch;
+import java.util.function.LongSupplier;
+import com.google.common.collect.Iterables;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.rpc.CoarseTimeouts;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -21,23 +29,44 @@ import java.util.stream.Collectors;
 /**
  * Divides one delta among the shard owners of a serving group. The calling thread sends the remote parts, computes the local one, and
  * is woken once for all replies. Only a part that is slow, large or unsuccessful gets a thread of its own.
+ *
+ * <p>A part that takes three times as long as half of the parts also goes to its worker's replica, which outruns a garbage collection or
+ * a stalled host. A delta with many rows is slow on all workers, and is therefore not repeated. See journal/replica-choice.md.
  */
 final class DeltaFanOut implements AutoCloseable {
     /** A reply that waits for the calling thread is not reserved. */
     private static final long MAX_UNRESERVED_REPLY_BYTES = 64 << 10;
 
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(6).toNanos();
+    private static final int MEDIANS_PER_HEDGE_DELAY = 2;
+
+    /** Slower parts are costly to repeat, or show an overloaded group. */
+    private static final long MAX_HEDGED_MEDIAN_NANOS = Duration.ofMillis(25).toNanos();
+
     private final CacheCaller caller;
     private final WorkerClient workers;
     private final WorkerDirectory directory;
     private final PeerLoads loads;
+    private final HedgeBudget hedgeBudget;
     private final ServingGroup group;
     private final MemoryBudget resultMemory;
     private final TaskGroup threads = new TaskGroup(ServingGroup.MAX_SIZE);
-    private final List<WorkerClient.CacheCall> calls = new ArrayList<>();
+    private final List<RemotePart> remoteParts = new ArrayList<>();
+    private final LongSupplier nanoClock;
+    private final long startNanos;
 
-    DeltaFanOut(CacheCaller caller, PeerLoads loads, ServingGroup group, MemoryBudget resultMemory) {
+    /** The number of further small outputs after which half of the parts have one. */
+    private final AtomicInteger outputsUntilMedian = new AtomicInteger();
+
+    /** Completes with true when the missing parts are due for hedges, or with false once all have ended. */
+    private final CompletableFuture<Boolean> needsHedges = new CompletableFuture<>();
+
+    DeltaFanOut(CacheCaller caller, PeerLoads loads, HedgeBudget hedgeBudget, ServingGroup group, MemoryBudget resultMemory, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        startNanos = nanoClock.getAsLong();
         this.caller = caller;
         this.loads = loads;
+        this.hedgeBudget = hedgeBudget;
         this.group = group;
         this.resultMemory = resultMemory;
         workers = caller.workers();
@@ -49,55 +78,132 @@ final class DeltaFanOut implements AutoCloseable {
         if (!canCallGroup(request)) {
             return CacheResult.of(CacheOutcome.COLD);
         }
-        List<CompletableFuture<Supplier<CacheResult>>> remoteParts = new ArrayList<>();
-        List<Supplier<CacheResult>> localParts = new ArrayList<>();
-        assignShards(request.shards()).forEach((owner, shards) -> {
+        Map<Member, List<Integer>> shardsByOwner = assignShards(request.shards());
+        if (allowsReplicas(request) && hedgeBudget.recordCalls(shardsByOwner.size() - 1)) {
+            outputsUntilMedian.set(Math.ceilDiv(shardsByOwner.size(), 2));
+        }
+        List<CacheRequest.Delta> localParts = new ArrayList<>();
+        shardsByOwner.forEach((owner, shards) -> {
             CacheRequest.Delta part = request.withShards(shards);
-            Member worker = chooseWorker(owner, part);
+            Member worker = allowsReplicas(part) ? loads.chooseWorker(owner, listReplicas(owner)) : owner;
             if (caller.isSelf(worker)) {
-                localParts.add(() ->
-                        loads.recordCall(worker, () -> caller.callWorker(worker, part, Attempt.FIRST, resultMemory)));
+                localParts.add(part);
             } else {
-                remoteParts.add(startRemotePart(worker, worker.equals(owner), part));
+                remoteParts.add(new RemotePart(owner, worker, part));
+                remoteParts.getLast().watchReply();
             }
         });
+        CompletableFuture<?> remoteEnd = CompletableFuture.allOf(
+                remoteParts.stream().map(part -> part.reader).toArray(CompletableFuture<?>[]::new));
+        var _ = remoteEnd.whenComplete((_, _) -> needsHedges.complete(false));
+
         List<CacheResult> results = new ArrayList<>();
-        localParts.forEach(part -> results.add(part.get()));
-        Futures.getResult(CompletableFuture.allOf(remoteParts.toArray(CompletableFuture<?>[]::new)));
-        remoteParts.forEach(part -> results.add(part.resultNow().get()));
+        localParts.forEach(part -> results.add(computeLocalPart(part)));
+        if (Futures.getResult(needsHedges)) {
+            remoteParts.forEach(RemotePart::startHedge);
+        }
+        Futures.getResult(remoteEnd);
+        remoteParts.forEach(part -> results.add(part.reader.resultNow().get()));
         return CacheResult.addDeltas(results);
     }
 
     /** Cancels the parts that are still running. */
     @Override
     public void close() {
+        needsHedges.complete(false);
         threads.close();
-        calls.forEach(WorkerClient.CacheCall::cancelIfPending);
+        remoteParts.forEach(RemotePart::releaseCall);
     }
 
-    /** The supplier does not block. */
-    private CompletableFuture<Supplier<CacheResult>> startRemotePart(
-            Member worker, boolean isOwner, CacheRequest.Delta part) {
-        long startNanos = System.nanoTime();
+    private CacheResult computeLocalPart(CacheRequest.Delta part) {
+        CacheResult result = loads.recordCall(
+                caller.self(), () -> caller.callWorker(caller.self(), part, Attempt.FIRST, resultMemory));
+        if (result.hasOutput()
+                && result.batches().stream().mapToLong(Batch::getSizeInBytes).sum() <= MAX_UNRESERVED_REPLY_BYTES) {
+            recordSmallOutput();
+        }
+        return result;
+    }
+
+    private void recordSmallOutput() {
+        long elapsedNanos = nanoClock.getAsLong() - startNanos;
+        if (outputsUntilMedian.decrementAndGet() == 0 && elapsedNanos <= MAX_HEDGED_MEDIAN_NANOS) {
+            var _ = CoarseTimeouts.completeOnTimeout(
+                    needsHedges,
+                    true,
+                    Duration.ofNanos(Math.max(MIN_HEDGE_DELAY_NANOS, MEDIANS_PER_HEDGE_DELAY * elapsedNanos)));
+        }
+    }
+
+    private final class RemotePart {
+        private final Member owner;
+        private final Member worker;
+        private final CacheRequest.Delta request;
+        private final WorkerClient.CacheCall call;
+
+        /** The supplier does not block. */
+        private final CompletableFuture<Supplier<CacheResult>> reader = new CompletableFuture<>();
+
+        /** The call whose result is read: {@link #call} after any reply, or the hedge after an earlier one with output. */
+        private final AtomicReference<WorkerClient.@Nullable CacheCall> winner = new AtomicReference<>();
+
+        RemotePart(Member owner, Member worker, CacheRequest.Delta request) {
+            this.owner = owner;
+            this.worker = worker;
+            this.request = request;
+            call = callWorker(worker, request);
+        }
+
+        void watchReply() {
+            var _ = call.getFirstReply().whenComplete((_, _) -> {
+                if (!winner.compareAndSet(null, call)) {
+                    call.abandonResult();
+                } else if (call.hasOutputWithin(MAX_UNRESERVED_REPLY_BYTES)) {
+                    reader.complete(() -> caller.readResult(call, resultMemory));
+                    recordSmallOutput();
+                } else {
+                    threads.submit(() -> reader.completeAsync(
+                            () -> {
+                                CacheResult result = finishRemotePart(worker, worker.equals(owner), request, call);
+                                return () -> result;
+                            },
+                            Runnable::run));
+                }
+            });
+        }
+
+        void startHedge() {
+            Member other = worker.equals(owner) ? Iterables.getFirst(listReplicas(owner), owner) : owner;
+            if (winner.get() != null || other.equals(worker) || caller.isSelf(other) || !hedgeBudget.tryStartHedge()) {
+                return;
+            }
+            WorkerClient.CacheCall hedge = callWorker(other, request);
+            var _ = hedge.getFirstReply().whenComplete((_, _) -> {
+                if (hedge.hasOutputWithin(MAX_UNRESERVED_REPLY_BYTES) && winner.compareAndSet(null, hedge)) {
+                    reader.complete(() -> caller.readResult(hedge, resultMemory));
+                } else {
+                    hedge.abandonResult();
+                }
+            });
+        }
+
+        /** A call that has lost to its hedge ends by itself, which needs no message. */
+        void releaseCall() {
+            if (winner.get() == null) {
+                call.cancelIfPending();
+            }
+        }
+    }
+
+    private WorkerClient.CacheCall callWorker(Member worker, CacheRequest.Delta part) {
+        long callStartNanos = System.nanoTime();
         Runnable endListener = loads.startCall(worker);
         WorkerClient.CacheCall call = workers.startCacheCall(worker, part, Attempt.FIRST);
-        calls.add(call);
-        CompletableFuture<Supplier<CacheResult>> reader = new CompletableFuture<>();
         var _ = call.getFirstReply().whenComplete((_, _) -> {
             endListener.run();
-            RefreshStage.PEER_CALL.recordSince(startNanos);
-            if (call.hasOutputWithin(MAX_UNRESERVED_REPLY_BYTES)) {
-                reader.complete(() -> caller.readResult(call, resultMemory));
-            } else {
-                threads.submit(() -> reader.completeAsync(
-                        () -> {
-                            CacheResult result = finishRemotePart(worker, isOwner, part, call);
-                            return () -> result;
-                        },
-                        Runnable::run));
-            }
+            RefreshStage.PEER_CALL.recordSince(callStartNanos);
         });
-        return reader;
+        return call;
     }
 
     /** What a replica cannot answer goes to the owner, and the shards of a failed owner go to its substitutes. */
@@ -135,10 +241,8 @@ final class DeltaFanOut implements AutoCloseable {
      * A refresh waits for its slowest shard owner, so the owner's replica in another group answers if that is less loaded. A request
      * whose purpose is to load rows stays in this group.
      */
-    private Member chooseWorker(Member owner, CacheRequest.Delta request) {
-        return request.policy().waitsForRows() || request.medium() != Medium.MEMORY || isPreload(request)
-                ? owner
-                : loads.chooseWorker(owner, listReplicas(owner));
+    private static boolean allowsReplicas(CacheRequest.Delta request) {
+        return !request.policy().waitsForRows() && request.medium() == Medium.MEMORY && !isPreload(request);
     }
 
     private static boolean isPreload(CacheRequest.Delta request) {

@@ -25,9 +25,6 @@ final class EarlyHedges {
 
     private static final int TABLE_SLOT_COUNT = 256;
     private static final int REPLY_SLOT_COUNT = 4096;
-    private static final double TOKENS_PER_CALL = 0.1;
-    private static final double LEAKED_TOKENS_PER_NANOSECOND = 10e-9;
-    private static final int MAX_TOKEN_COUNT = 256;
     private static final int MAX_REFUSED_VIEW_COUNT = 1 << 16;
     private static final Duration REFUSAL_PERIOD = Duration.ofMinutes(1);
 
@@ -39,13 +36,12 @@ final class EarlyHedges {
     private final long[] replyNanos = new long[REPLY_SLOT_COUNT];
 
     private final Cache<Integer, Boolean> refusedPlacementKeys;
-    private double tokenCount;
-    private long lastCallNanos;
+    private final HedgeBudget budget;
 
     EarlyHedges(Ticker clock) {
         this.clock = clock;
-        lastCallNanos = clock.read();
-        Arrays.fill(replyNanos, lastCallNanos);
+        budget = new HedgeBudget(clock::read);
+        Arrays.fill(replyNanos, clock.read());
         refusedPlacementKeys = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .ticker(clock::read)
@@ -58,16 +54,10 @@ final class EarlyHedges {
     Optional<Duration> startCall(long tableId, int placementKey) {
         long delayNanos;
         synchronized (this) {
-            long nowNanos = clock.read();
-            tokenCount = Math.clamp(
-                    tokenCount + TOKENS_PER_CALL - LEAKED_TOKENS_PER_NANOSECOND * (nowNanos - lastCallNanos),
-                    0,
-                    MAX_TOKEN_COUNT);
-            lastCallNanos = nowNanos;
             delayNanos = Math.max(MIN_DELAY_NANOS, MEDIANS_PER_DELAY * medianNanos[getSlot(tableId)]);
-            if (tokenCount < 1 || delayNanos > MAX_DELAY_NANOS) {
-                return Optional.empty();
-            }
+        }
+        if (!budget.recordCalls(1) || delayNanos > MAX_DELAY_NANOS) {
+            return Optional.empty();
         }
         return refusedPlacementKeys.getIfPresent(placementKey) == null
                 ? Optional.of(Duration.ofNanos(delayNanos))
@@ -86,12 +76,8 @@ final class EarlyHedges {
         return Duration.ofNanos(clock.read() - replyNanos[getSlot(owner, tableId)]);
     }
 
-    synchronized boolean tryStartHedge() {
-        boolean hasToken = tokenCount >= 1;
-        if (hasToken) {
-            tokenCount--;
-        }
-        return hasToken;
+    boolean tryStartHedge() {
+        return budget.tryStartHedge();
     }
 
     /** Records that the standby lacks the view, or would take long to step it. */

@@ -32,6 +32,7 @@ public final class WorkerPeers implements CachePeers {
     private final WorkerClient workers;
     private final WorkerDirectory directory;
     private final PeerLoads loads = new PeerLoads(System::nanoTime);
+    private final HedgeBudget hedgeBudget = new HedgeBudget(System::nanoTime);
     private final CacheCaller caller;
     private final PreloadBatcher preloads;
 
@@ -68,7 +69,7 @@ public final class WorkerPeers implements CachePeers {
         if (group.getMembers().size() == 1 && caller.isSelf(group.getShardOwner(0))) {
             return caller.localCache().apply(request, resultMemory);
         }
-        try (DeltaFanOut fanOut = new DeltaFanOut(caller, loads, group, resultMemory)) {
+        try (DeltaFanOut fanOut = new DeltaFanOut(caller, loads, hedgeBudget, group, resultMemory, System::nanoTime)) {
             return fanOut.computeDelta(request);
         }
     }

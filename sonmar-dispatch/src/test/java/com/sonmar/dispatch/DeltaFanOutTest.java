@@ -164,7 +164,7 @@ class DeltaFanOutTest implements RpcClient {
         return new CompletableFuture<>();
     }
 
-    private static CacheResult computePart(CacheRequest request) {
+    static CacheResult computePart(CacheRequest request) {
         return CacheResult.of(
                 CacheOutcome.REFRESHED,
                 ((CacheRequest.Delta) request)
