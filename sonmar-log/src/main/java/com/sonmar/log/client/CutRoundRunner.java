@@ -1,4 +1,5 @@
 package com.sonmar.log.client;
+import java.util.ArrayList;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -19,13 +20,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one cut round at a time, with one request to each replica of the commit shard. A round ends when the leader and one
+ * Runs cut rounds, each with one request to each replica of the commit shard. A round ends when the leader and one
  * follower have both confirmed the same epoch. Sealing fences one of any two replicas, so that epoch was still open
  * when the round began, and its leader's committed end includes all that was acknowledged by then.
+ *
+ * <p>A waiter needs a round that starts after it came. Slow rounds overlap, so that it does not first wait for the end of the running one.
+ * See journal/refresh-latency.md.
  */
 final class CutRoundRunner {
     private static final Duration RESEND_INTERVAL = Duration.ofMillis(50);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MIN_OVERLAP_INTERVAL = Duration.ofMillis(2);
+    private static final int MAX_RUNNING_COUNT = 4;
 
     private record Waiter(CompletableFuture<CutRound> result, long startNanos) {}
 
@@ -33,7 +39,11 @@ final class CutRoundRunner {
 
     private final Deque<Waiter> nextWaiters = new ArrayDeque<>();
 
-    private @Nullable Round currentRound;
+
+    /** In the order of their starts. */
+    private final Deque<Round> rounds = new ArrayDeque<>();
+
+    private @Nullable CutRound lastResult;
     private boolean isResendScheduled;
     private volatile long recordEnd;
     private volatile LogSpace space = LogSpace.SUFFICIENT;
@@ -56,49 +66,72 @@ final class CutRoundRunner {
     void addWaiter(CompletableFuture<CutRound> result) {
 
         nextWaiters.add(new Waiter(result, context.loop().getNanos()));
-        startRoundIfIdle();
+        startRoundIfDue();
     }
 
     void failWaiters(SonmarException failure) {
         nextWaiters.forEach(waiter -> waiter.result().completeExceptionally(failure));
-        if (currentRound != null) {
-            currentRound.waiters.forEach(waiter -> waiter.result().completeExceptionally(failure));
-        }
+        rounds.forEach(round -> round.waiters.forEach(waiter -> waiter.result().completeExceptionally(failure)));
     }
 
-    private void startRoundIfIdle() {
-        if (currentRound == null && !nextWaiters.isEmpty()) {
+    private void startRoundIfDue() {
+        if (!nextWaiters.isEmpty()
+                && (rounds.isEmpty()
+                        || (rounds.size() < MAX_RUNNING_COUNT
+                                && context.loop().hasElapsed(rounds.getLast().sendNanos, MIN_OVERLAP_INTERVAL)))) {
             Round round = new Round(new ArrayDeque<>(nextWaiters));
             nextWaiters.clear();
-            currentRound = round;
+            rounds.add(round);
             round.sendRequests();
+            scheduleResend();
         }
     }
 
     /** One timer serves many rounds, because setting one wakes the loop's thread. */
-    private void scheduleResend(Round round) {
-        if (!isResendScheduled) {
+    private void scheduleResend() {
+        if (!isResendScheduled && !rounds.isEmpty()) {
             isResendScheduled = true;
-            Duration delay = RESEND_INTERVAL.minusNanos(context.loop().getNanos() - round.sendNanos);
+            Duration delay = RESEND_INTERVAL.minusNanos(context.loop().getNanos() - rounds.getFirst().sendNanos);
             context.loop().schedule(delay, this::resendIfDue);
         }
     }
 
     private void resendIfDue() {
         isResendScheduled = false;
-        Round round = currentRound;
-        if (round == null) {
-            return;
+        if (!rounds.isEmpty() && context.loop().hasElapsed(rounds.getFirst().sendNanos, RESEND_INTERVAL)) {
+            context.directory().refresh(context.getCommitShard());
+            List.copyOf(rounds).forEach(round -> failExpiredWaiters(round.waiters));
+            failExpiredWaiters(nextWaiters);
+            rounds.removeIf(round -> round.waiters.isEmpty());
+            rounds.forEach(Round::sendRequests);
+            startRoundIfDue();
         }
-        if (context.loop().hasElapsed(round.sendNanos, RESEND_INTERVAL)) {
-            round.onResendTimer();
-        } else {
-            scheduleResend(round);
+        scheduleResend();
+    }
+
+    private void failExpiredWaiters(Deque<Waiter> queue) {
+        Duration timeout = context.requestTimeout();
+        while (!queue.isEmpty() && context.loop().hasElapsed(queue.getFirst().startNanos(), timeout)) {
+            queue.removeFirst()
+                    .result()
+                    .completeExceptionally(SqlState.CANNOT_CONNECT_NOW.toException(
+                            "the log's commit shard had no confirmed leader within %d ms", timeout.toMillis()));
         }
+    }
+
+    /** The result of {@code round} is also fresh for the waiters of the rounds that started before it. */
+    private void finishRound(Round round, CutRound result) {
+        List<Waiter> waiters = new ArrayList<>();
+        while (rounds.contains(round)) {
+            waiters.addAll(rounds.removeFirst().waiters);
+        }
+        startRoundIfDue();
+        waiters.forEach(waiter -> waiter.result().complete(result));
     }
 
     private final class Round {
         private final Deque<Waiter> waiters;
+        private final long previousRecordEnd = recordEnd;
         private final Set<Long> followerEpochs = new HashSet<>();
         private final Set<NodeAddress> pendingAddresses = new HashSet<>();
         private ClientProtocol.@Nullable LeaderConfirmation leader;
@@ -115,17 +148,16 @@ final class CutRoundRunner {
                 NodeAddress address = replica.address();
                 if (pendingAddresses.add(address)) {
                     var call = context.rpc()
-                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(recordEnd), CALL_TIMEOUT);
+                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(previousRecordEnd), CALL_TIMEOUT);
                     call.whenComplete((reply, failure) -> context.loop().executeUnordered(() -> {
                         pendingAddresses.remove(address);
-                        if (failure == null && currentRound == this) {
+                        if (failure == null && rounds.contains(this)) {
                             onReply(reply);
                         }
                     }));
                 }
             }
             sendNanos = context.loop().getNanos();
-            scheduleResend(this);
         }
 
         private void onReply(ClientProtocol.CutReply reply) {
@@ -136,48 +168,29 @@ final class CutRoundRunner {
                 leader = confirmation;
             }
             if (leader != null && isConfirmed(leader)) {
-                // Only a replaced log has a lower end.
-                tableVersions =
-                        tableVersions.advanceSlots(leader.recordEnd() < recordEnd ? -1L : leader.changedSlotMask());
-                recordEnd = leader.recordEnd();
-                space = leader.space();
-                context.raiseCommittedEnds(leader.cut().positions());
-                CutRound result = new CutRound(
-                        List.copyOf(leader.cut().positions()), leader.cut().barrierVersion(), tableVersions);
-                finishRound();
-                waiters.forEach(waiter -> waiter.result().complete(result));
+                finishRound(this, adoptCut(leader));
             }
+        }
+
+        private CutRound adoptCut(ClientProtocol.LeaderConfirmation confirmation) {
+            // Only a replaced log has a lower end than at the round's start.
+            boolean isReplaced = confirmation.recordEnd() < previousRecordEnd;
+            if (lastResult != null && !isReplaced && confirmation.recordEnd() < recordEnd) {
+                // An earlier round has heard from a later leader.
+                return lastResult;
+            }
+            tableVersions = tableVersions.advanceSlots(isReplaced ? -1L : confirmation.changedSlotMask());
+            recordEnd = confirmation.recordEnd();
+            space = confirmation.space();
+            context.raiseCommittedEnds(confirmation.cut().positions());
+            lastResult = new CutRound(
+                    List.copyOf(confirmation.cut().positions()), confirmation.cut().barrierVersion(), tableVersions);
+            return lastResult;
         }
 
         private boolean isConfirmed(ClientProtocol.LeaderConfirmation confirmation) {
             return followerEpochs.contains(confirmation.epoch());
         }
 
-        private void onResendTimer() {
-            context.directory().refresh(context.getCommitShard());
-            failExpiredWaiters(waiters);
-            failExpiredWaiters(nextWaiters);
-            if (waiters.isEmpty()) {
-                finishRound();
-            } else {
-                sendRequests();
-            }
-        }
-
-        private void failExpiredWaiters(Deque<Waiter> queue) {
-            Duration timeout = context.requestTimeout();
-            while (!queue.isEmpty()
-                    && context.loop().hasElapsed(queue.getFirst().startNanos(), timeout)) {
-                queue.removeFirst()
-                        .result()
-                        .completeExceptionally(SqlState.CANNOT_CONNECT_NOW.toException(
-                                "the log's commit shard had no confirmed leader within %d ms", timeout.toMillis()));
-            }
-        }
-
-        private void finishRound() {
-            currentRound = null;
-            startRoundIfIdle();
-        }
     }
 }
