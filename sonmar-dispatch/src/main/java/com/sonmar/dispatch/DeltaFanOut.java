@@ -1,13 +1,7 @@
 package com.sonmar.dispatch;
-import java.util.function.LongSupplier;
+
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.rpc.CoarseTimeouts;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -19,12 +13,18 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.metadata.Member;
+import com.sonmar.rpc.CoarseTimeouts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides one delta among the shard owners of a serving group. The calling thread sends the remote parts, computes the local one, and
@@ -61,7 +61,13 @@ final class DeltaFanOut implements AutoCloseable {
     /** Completes with true when the missing parts are due for hedges, or with false once all have ended. */
     private final CompletableFuture<Boolean> needsHedges = new CompletableFuture<>();
 
-    DeltaFanOut(CacheCaller caller, PeerLoads loads, HedgeBudget hedgeBudget, ServingGroup group, MemoryBudget resultMemory, LongSupplier nanoClock) {
+    DeltaFanOut(
+            CacheCaller caller,
+            PeerLoads loads,
+            HedgeBudget hedgeBudget,
+            ServingGroup group,
+            MemoryBudget resultMemory,
+            LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         startNanos = nanoClock.getAsLong();
         this.caller = caller;

@@ -1,6 +1,6 @@
 package com.sonmar.rpc;
-import com.google.common.base.Throwables;
 
+import com.google.common.base.Throwables;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.HandoffBatch;

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskGroup implements AutoCloseable {
     private final int maxThreadCount;
+
+    /** A monitor would wake a waiting virtual thread through one more platform thread. */
+    private final Lock lock = new ReentrantLock();
+
+    private final Condition idleOrFailed = lock.newCondition();
     private final Deque<Runnable> queue = new ArrayDeque<>();
     /** Ordered, so that simulations repeat. */
     private final Set<Thread> threads = new LinkedHashSet<>();
@@ -46,16 +53,15 @@ public final class TaskGroup implements AutoCloseable {
         return List.copyOf(resultsByIndex.values());
     }
 
-    public synchronized void submit(Runnable task) {
-        queue.addLast(task);
-        startThreadIfAllowed();
+    public void submit(Runnable task) {
+        addTask(task, false);
     }
 
     /**
      * Submits {@code tasks} one after another, so that they take as few cores as {@code period} allows. Each is submitted once the group
      * is idle, or at the latest when its share of {@code period} begins. It blocks until the last one is submitted.
      */
-    public synchronized void submitSpread(List<Runnable> tasks, Duration period) {
+    public void submitSpread(List<Runnable> tasks, Duration period) {
         long startNanos = System.nanoTime();
         for (int index = 0; index < tasks.size(); index++) {
             waitUntilIdle(startNanos + period.toNanos() / tasks.size() * index);
@@ -64,46 +70,74 @@ public final class TaskGroup implements AutoCloseable {
     }
 
     /** Submits a task ahead of the queued ones; for the parts of a task that is already running. */
-    public synchronized void submitFirst(Runnable task) {
-        queue.addFirst(task);
-        startThreadIfAllowed();
+    public void submitFirst(Runnable task) {
+        addTask(task, true);
     }
 
     /** Waits for every task, also those that tasks submit, and throws the first failure. */
-    public synchronized void awaitCompletion() {
+    public void awaitCompletion() {
+        lock.lock();
         try {
-            while (!threads.isEmpty() && failure == null) {
-                wait();
+            while (isBusy()) {
+                idleOrFailed.await();
+            }
+            if (failure != null) {
+                throw SonmarException.from(failure);
             }
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
-        }
-        if (failure != null) {
-            throw SonmarException.from(failure);
+        } finally {
+            lock.unlock();
         }
     }
 
     @Override
-    public synchronized void close() {
-        isClosed = true;
-        threads.forEach(Thread::interrupt);
-    }
-
-    private void waitUntilIdle(long deadlineNanos) {
+    public void close() {
+        lock.lock();
         try {
-            for (long remainingNanos = deadlineNanos - System.nanoTime();
-                    remainingNanos > 0 && !threads.isEmpty() && failure == null;
-                    remainingNanos = deadlineNanos - System.nanoTime()) {
-                wait(TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
-            }
-        } catch (InterruptedException e) {
-            throw Futures.toCancellation(e);
+            isClosed = true;
+            threads.forEach(Thread::interrupt);
+        } finally {
+            lock.unlock();
         }
     }
 
-    private void startThreadIfAllowed() {
-        if (!isClosed && threads.size() < maxThreadCount) {
-            threads.add(Thread.startVirtualThread(this::runTasks));
+    private boolean isBusy() {
+        return !threads.isEmpty() && failure == null;
+    }
+
+    private void waitUntilIdle(long deadlineNanos) {
+        lock.lock();
+        try {
+            for (long remainingNanos = deadlineNanos - System.nanoTime(); remainingNanos > 0 && isBusy(); ) {
+                remainingNanos = idleOrFailed.awaitNanos(remainingNanos);
+            }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A new thread starts outside the lock, which it needs at once. */
+    private void addTask(Runnable task, boolean isFirst) {
+        Thread thread = null;
+        lock.lock();
+        try {
+            if (isFirst) {
+                queue.addFirst(task);
+            } else {
+                queue.addLast(task);
+            }
+            if (!isClosed && threads.size() < maxThreadCount) {
+                thread = Thread.ofVirtual().unstarted(this::runTasks);
+                threads.add(thread);
+            }
+        } finally {
+            lock.unlock();
+        }
+        if (thread != null) {
+            thread.start();
         }
     }
 
@@ -117,19 +151,29 @@ public final class TaskGroup implements AutoCloseable {
         }
     }
 
-    private synchronized @Nullable Runnable takeTaskOrExit() {
-        Runnable task = isClosed ? null : queue.pollFirst();
-        if (task == null && threads.remove(Thread.currentThread()) && threads.isEmpty()) {
-            notifyAll();
+    private @Nullable Runnable takeTaskOrExit() {
+        lock.lock();
+        try {
+            Runnable task = isClosed ? null : queue.pollFirst();
+            if (task == null && threads.remove(Thread.currentThread()) && threads.isEmpty()) {
+                idleOrFailed.signalAll();
+            }
+            return task;
+        } finally {
+            lock.unlock();
         }
-        return task;
     }
 
-    private synchronized void recordFailure(Throwable cause) {
-        if (failure == null) {
-            failure = cause;
-            close();
-            notifyAll();
+    private void recordFailure(Throwable cause) {
+        lock.lock();
+        try {
+            if (failure == null) {
+                failure = cause;
+                close();
+                idleOrFailed.signalAll();
+            }
+        } finally {
+            lock.unlock();
         }
     }
 }

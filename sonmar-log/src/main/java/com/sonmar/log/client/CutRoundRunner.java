@@ -1,5 +1,4 @@
 package com.sonmar.log.client;
-import java.util.ArrayList;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -12,6 +11,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +38,6 @@ final class CutRoundRunner {
     private final ClientContext context;
 
     private final Deque<Waiter> nextWaiters = new ArrayDeque<>();
-
 
     /** In the order of their starts. */
     private final Deque<Round> rounds = new ArrayDeque<>();
@@ -148,7 +147,11 @@ final class CutRoundRunner {
                 NodeAddress address = replica.address();
                 if (pendingAddresses.add(address)) {
                     var call = context.rpc()
-                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(previousRecordEnd), CALL_TIMEOUT);
+                            .call(
+                                    address,
+                                    ClientProtocol.CUT,
+                                    new ClientProtocol.CutRequest(previousRecordEnd),
+                                    CALL_TIMEOUT);
                     call.whenComplete((reply, failure) -> context.loop().executeUnordered(() -> {
                         pendingAddresses.remove(address);
                         if (failure == null && rounds.contains(this)) {
@@ -184,13 +187,14 @@ final class CutRoundRunner {
             space = confirmation.space();
             context.raiseCommittedEnds(confirmation.cut().positions());
             lastResult = new CutRound(
-                    List.copyOf(confirmation.cut().positions()), confirmation.cut().barrierVersion(), tableVersions);
+                    List.copyOf(confirmation.cut().positions()),
+                    confirmation.cut().barrierVersion(),
+                    tableVersions);
             return lastResult;
         }
 
         private boolean isConfirmed(ClientProtocol.LeaderConfirmation confirmation) {
             return followerEpochs.contains(confirmation.epoch());
         }
-
     }
 }

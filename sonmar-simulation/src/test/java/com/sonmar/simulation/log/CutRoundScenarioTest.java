@@ -77,7 +77,9 @@ class CutRoundScenarioTest {
             var _ = startRound();
         }
 
-        assertThat(requests).filteredOn(ClientProtocol.CutRequest.class::isInstance).hasSize(4 * 3);
+        assertThat(requests)
+                .filteredOn(ClientProtocol.CutRequest.class::isInstance)
+                .hasSize(4 * 3);
     }
 
     private CompletableFuture<CutRound> startRound() {
