@@ -1,5 +1,7 @@
 package com.sonmar.keyed;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.IntegerRange;
@@ -8,12 +10,12 @@ import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches one file for keys. The footer's bounds select the row groups, so only those that may have a key are indexed. The file gets a
@@ -59,8 +61,25 @@ public final class FileSearcher {
 
     /** Passes on each key that the file has, also in a deleted row. */
     public void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
+        matchKeys(keys, createLoads(), consumer);
+    }
+
+    /** The indexes that some searches of one file have needed, which it keeps from being freed. Thread-safe. */
+    public static final class Loads {
+        private final AtomicReferenceArray<@Nullable CompletableFuture<RowGroupKeys>> loadsByRowGroup;
+
+        private Loads(int rowGroupCount) {
+            loadsByRowGroup = new AtomicReferenceArray<>(rowGroupCount);
+        }
+    }
+
+    public Loads createLoads() {
+        return new Loads(rowGroups.size());
+    }
+
+    /** Like {@link #matchKeys(KeyDigests, KeyLocator.MatchConsumer)}, without a cache lookup for the indexes that {@code loads} has. */
+    public void matchKeys(KeyDigests keys, Loads loads, KeyLocator.MatchConsumer consumer) {
         ProbeBatch batch = new ProbeBatch(keys.size());
-        List<CompletableFuture<RowGroupKeys>> loads = new ArrayList<>(Collections.nCopies(rowGroups.size(), null));
         KeyBloomFilter filter = null;
         for (int start = 0; start < keys.size(); start += ProbeBatch.CAPACITY) {
             batch.takeKeysWithin(keys, start, fileRange.min(), fileRange.max());
@@ -74,7 +93,7 @@ public final class FileSearcher {
                 filter.retainCandidates(batch);
             }
             if (batch.count > 0) {
-                int missCount = searchBatch(keys, batch, loads, consumer);
+                int missCount = searchBatch(keys, batch, loads.loadsByRowGroup, consumer);
                 if (!needsFilter()) {
                     excessMissCount.addAndGet(missCount);
                 }
@@ -126,23 +145,27 @@ public final class FileSearcher {
     private int searchBatch(
             KeyDigests keys,
             ProbeBatch batch,
-            List<CompletableFuture<RowGroupKeys>> loads,
+            AtomicReferenceArray<@Nullable CompletableFuture<RowGroupKeys>> loads,
             KeyLocator.MatchConsumer consumer) {
-        for (int group = 0; group < loads.size(); group++) {
-            for (int probe = 0; probe < batch.count && loads.get(group) == null; probe++) {
+        for (int group = 0; group < loads.length(); group++) {
+            for (int probe = 0; probe < batch.count; probe++) {
                 if (mayContain(group, keys.first()[batch.keyIndexes[probe]])) {
-                    loads.set(group, cache.loadKeys(table, file, rowGroups.get(group)));
+                    if (!(loads.get(group) instanceof CompletableFuture<RowGroupKeys> load)
+                            || load.isCompletedExceptionally()) {
+                        loads.set(group, cache.loadKeys(table, file, rowGroups.get(group)));
+                    }
+                    break;
                 }
             }
         }
         int excessCount = 0;
-        for (int group = 0; group < loads.size(); group++) {
+        for (int group = 0; group < loads.length(); group++) {
             RowGroupKeys groupKeys = null;
             int remainingCount = 0;
             for (int probe = 0; probe < batch.count; probe++) {
                 int index = batch.keyIndexes[probe];
                 if (mayContain(group, keys.first()[index])) {
-                    groupKeys = groupKeys != null ? groupKeys : Futures.getResult(loads.get(group));
+                    groupKeys = groupKeys != null ? groupKeys : Futures.getResult(requireNonNull(loads.get(group)));
                     int row = groupKeys.findRow(keys, index);
                     if (row != RowGroupKeys.ABSENT) {
                         consumer.addMatch(index, rowGroups.get(group).firstRow() + row);

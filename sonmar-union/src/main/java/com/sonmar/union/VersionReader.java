@@ -54,6 +54,7 @@ final class VersionReader {
 
     private static final class OpenFile {
         private final FileSearcher searcher;
+        private final FileSearcher.Loads keys;
 
         /** Null for the row groups that no change has needed yet. */
         private final AtomicReferenceArray<@Nullable List<ColumnBlocks>> columns;
@@ -62,6 +63,7 @@ final class VersionReader {
 
         OpenFile(FileSearcher searcher) {
             this.searcher = searcher;
+            keys = searcher.createLoads();
             columns = new AtomicReferenceArray<>(searcher.getRowGroups().size());
         }
     }
@@ -151,7 +153,7 @@ final class VersionReader {
             }
             matchCount = 0;
             open.searcher.matchKeys(
-                    changes.keys(), (index, row) -> matches[matchCount++] = (long) row << Integer.SIZE | index);
+                    changes.keys(), open.keys, (index, row) -> matches[matchCount++] = (long) row << Integer.SIZE | index);
             if (matchCount == 0) {
                 return;
             }
