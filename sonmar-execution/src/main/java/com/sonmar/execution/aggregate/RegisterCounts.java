@@ -21,7 +21,10 @@ final class RegisterCounts {
 
     private static final int MAX_INLINE_COUNT = (1 << COUNT_BIT_COUNT) - 1;
 
-    private char[] denseCounts = {};
+    private static final int CHUNK_CELL_COUNT = 1024;
+
+    /** By rank, and then by register. */
+    private char[][] denseCounts = {};
 
     /** What the counts in {@link #denseCounts} have beyond {@link Character#MAX_VALUE}. */
     private final LongCounts excessCounts = new LongCounts();
@@ -47,15 +50,20 @@ final class RegisterCounts {
 
     /** Counts hashes up to the first one that needs a hash table, and returns its row. */
     private int incrementDenseCounts(Vector hashes, int start, int end) {
-        char[] counts = denseCounts;
-        for (int row = start; row < end; row++) {
-            int cell = getCell(HyperLogLog.getHash(hashes, row));
-            if (cell >= counts.length || counts[cell] == Character.MAX_VALUE) {
-                return row;
+        char[][] countsByRank = denseCounts;
+        int addedCellCount = 0;
+        int row = start;
+        for (; row < end; row++) {
+            long hash = HyperLogLog.getHash(hashes, row);
+            int rankIndex = HyperLogLog.getRank(hash) - 1;
+            int register = HyperLogLog.getRegister(hash);
+            if (rankIndex >= countsByRank.length || countsByRank[rankIndex][register] == Character.MAX_VALUE) {
+                break;
             }
-            denseCellCount += (counts[cell]++ - 1) >>> (Integer.SIZE - 1);
+            addedCellCount += (countsByRank[rankIndex][register]++ - 1) >>> (Integer.SIZE - 1);
         }
-        return end;
+        denseCellCount += addedCellCount;
+        return row;
     }
 
     private static int getCell(long hash) {
@@ -72,20 +80,55 @@ final class RegisterCounts {
     }
 
     void writeCells(ByteArrayDataOutput output) {
-        ByteBuffer entries = ByteBuffer.allocate(REGISTER_COUNT);
-        forEachCell((cell, count) -> {
-            if (entries.remaining() < Integer.BYTES + Long.BYTES) {
-                output.write(entries.array(), 0, entries.position());
-                entries.clear();
-            }
-            int entry = (int) cell << COUNT_BIT_COUNT;
-            if (count <= MAX_INLINE_COUNT) {
-                entries.putInt(entry | (int) count);
+        int[] entries = new int[CHUNK_CELL_COUNT];
+        ByteBuffer bytes = ByteBuffer.allocate((Integer.BYTES + Long.BYTES) * CHUNK_CELL_COUNT);
+        for (int firstCell = 0; firstCell < getDenseEnd(); firstCell += CHUNK_CELL_COUNT) {
+            int entryCount = listInlineEntries(firstCell, entries);
+            if (entryCount >= 0) {
+                bytes.asIntBuffer().put(entries, 0, entryCount);
+                bytes.position(Integer.BYTES * entryCount);
             } else {
-                entries.putInt(entry).putLong(count);
+                for (int cell = firstCell; cell < firstCell + CHUNK_CELL_COUNT; cell++) {
+                    writeCell(cell, getDenseCount(cell), bytes);
+                }
             }
+            flushBytes(bytes, output);
+        }
+        sparseCounts.forEachCount((cell, count) -> {
+            if (bytes.remaining() < Integer.BYTES + Long.BYTES) {
+                flushBytes(bytes, output);
+            }
+            writeCell((int) cell, count, bytes);
         });
-        output.write(entries.array(), 0, entries.position());
+        flushBytes(bytes, output);
+    }
+
+    private static void flushBytes(ByteBuffer bytes, ByteArrayDataOutput output) {
+        output.write(bytes.array(), 0, bytes.position());
+        bytes.clear();
+    }
+
+    /** Lists the cells with values of the chunk at {@code firstCell}, without a branch for each. Returns their number, or -1 if a count is too large. */
+    private int listInlineEntries(int firstCell, int[] entries) {
+        char[] counts = denseCounts[firstCell / REGISTER_COUNT];
+        int firstRegister = firstCell % REGISTER_COUNT;
+        int entryCount = 0;
+        int countBits = 0;
+        for (int index = 0; index < CHUNK_CELL_COUNT; index++) {
+            int count = counts[firstRegister + index];
+            entries[entryCount] = (firstCell + index) << COUNT_BIT_COUNT | count;
+            entryCount += -count >>> (Integer.SIZE - 1);
+            countBits |= count;
+        }
+        return countBits > MAX_INLINE_COUNT ? -1 : entryCount;
+    }
+
+    private static void writeCell(int cell, long count, ByteBuffer output) {
+        if (count > MAX_INLINE_COUNT) {
+            output.putInt(cell << COUNT_BIT_COUNT).putLong(count);
+        } else if (count != 0) {
+            output.putInt(cell << COUNT_BIT_COUNT | (int) count);
+        }
     }
 
     /** Returns the number of cells that have values. */
@@ -97,21 +140,24 @@ final class RegisterCounts {
     byte[] getRegisters() {
         if (registers == null) {
             byte[] ranks = new byte[REGISTER_COUNT];
-            forEachCell((cell, count) -> updateRegister(ranks, (int) cell, count));
+            for (int rankIndex = 0; rankIndex < denseCounts.length; rankIndex++) {
+                raiseRegisters(denseCounts[rankIndex], rankIndex + 1, ranks);
+            }
+            sparseCounts.forEachCount((cell, count) -> updateRegister(ranks, (int) cell, count));
             registers = ranks;
         }
         return registers;
     }
 
     long getSizeInBytes() {
-        return (long) Character.BYTES * denseCounts.length
+        return (long) Character.BYTES * getDenseEnd()
                 + excessCounts.getSizeInBytes()
                 + sparseCounts.getSizeInBytes()
                 + REGISTER_COUNT;
     }
 
     private void addCount(int cell, long addend) {
-        long count = cell < denseCounts.length ? addDenseCount(cell, addend) : addSparseCount(cell, addend);
+        long count = cell < getDenseEnd() ? addDenseCount(cell, addend) : addSparseCount(cell, addend);
         if (registers != null) {
             updateRegister(registers, cell, count);
         }
@@ -120,9 +166,9 @@ final class RegisterCounts {
     private long addDenseCount(int cell, long addend) {
         long previous = getDenseCount(cell);
         long count = previous + addend;
-        denseCounts[cell] = (char) count;
+        denseCounts[cell / REGISTER_COUNT][cell % REGISTER_COUNT] = (char) count;
         if ((previous | count) > Character.MAX_VALUE) {
-            denseCounts[cell] = (char) Math.min(count, Character.MAX_VALUE);
+            denseCounts[cell / REGISTER_COUNT][cell % REGISTER_COUNT] = (char) Math.min(count, Character.MAX_VALUE);
             excessCounts.addCount(cell, Math.max(count, Character.MAX_VALUE) - Math.max(previous, Character.MAX_VALUE));
         }
         denseCellCount += Long.signum(count) - Long.signum(previous);
@@ -134,10 +180,11 @@ final class RegisterCounts {
         if (sparseCounts.size() > SPARSE_CAPACITY / 2) {
             LongCounts previous = sparseCounts;
             sparseCounts = new LongCounts(SPARSE_CAPACITY);
-            denseCounts = Arrays.copyOf(denseCounts, denseCounts.length + REGISTER_COUNT);
+            denseCounts = Arrays.copyOf(denseCounts, denseCounts.length + 1);
+            denseCounts[denseCounts.length - 1] = new char[REGISTER_COUNT];
             // Moving counts changes no register, and must not reenter this method.
             previous.forEachCount((movedCell, movedCount) -> {
-                if (movedCell < denseCounts.length) {
+                if (movedCell < getDenseEnd()) {
                     addDenseCount((int) movedCell, movedCount);
                 } else {
                     sparseCounts.addCount(movedCell, movedCount);
@@ -161,20 +208,22 @@ final class RegisterCounts {
     }
 
     private long getCount(int cell) {
-        return cell < denseCounts.length ? getDenseCount(cell) : sparseCounts.getCount(cell);
+        return cell < getDenseEnd() ? getDenseCount(cell) : sparseCounts.getCount(cell);
     }
 
     private long getDenseCount(int cell) {
-        char count = denseCounts[cell];
+        char count = denseCounts[cell / REGISTER_COUNT][cell % REGISTER_COUNT];
         return count < Character.MAX_VALUE ? count : count + excessCounts.getCount(cell);
     }
 
-    private void forEachCell(LongCounts.CountConsumer consumer) {
-        for (int cell = 0; cell < denseCounts.length; cell++) {
-            if (denseCounts[cell] != 0) {
-                consumer.acceptCount(cell, getDenseCount(cell));
-            }
+    /** Returns the first cell that is not in {@link #denseCounts}. */
+    private int getDenseEnd() {
+        return denseCounts.length * REGISTER_COUNT;
+    }
+
+    private static void raiseRegisters(char[] counts, int rank, byte[] ranks) {
+        for (int register = 0; register < REGISTER_COUNT; register++) {
+            ranks[register] = (byte) Math.max(ranks[register], rank & -counts[register] >> (Integer.SIZE - 1));
         }
-        sparseCounts.forEachCount(consumer);
     }
 }
