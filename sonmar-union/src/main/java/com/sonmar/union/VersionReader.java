@@ -153,7 +153,9 @@ final class VersionReader {
             }
             matchCount = 0;
             open.searcher.matchKeys(
-                    changes.keys(), open.keys, (index, row) -> matches[matchCount++] = (long) row << Integer.SIZE | index);
+                    changes.keys(),
+                    open.keys,
+                    (index, row) -> matches[matchCount++] = (long) row << Integer.SIZE | index);
             if (matchCount == 0) {
                 return;
             }

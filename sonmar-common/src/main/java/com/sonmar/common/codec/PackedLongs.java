@@ -46,7 +46,8 @@ public final class PackedLongs {
         this(buffer, start, size, bitWidth, 0);
     }
 
-    PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth, long base) {
+    /** Like {@link #PackedLongs(ByteBuffer, int, int, int)}, for differences from {@code base}. */
+    public PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth, long base) {
         this.buffer = buffer;
         this.start = start;
         this.size = size;

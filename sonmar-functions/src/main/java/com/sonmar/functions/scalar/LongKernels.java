@@ -1,6 +1,7 @@
 package com.sonmar.functions.scalar;
 
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.SimdKernels;
@@ -34,11 +35,8 @@ final class LongKernels {
 
     /** Returns a number that has as many significant bits as the longest of {@code values}, not counting the sign. */
     static long combineMagnitudes(long[] values, int count) {
-        long bits = 0;
-        for (int i = 0; i < count; i++) {
-            bits |= values[i] ^ (values[i] >> (Long.SIZE - 1));
-        }
-        return bits;
+        LongSummary range = LongSummary.of(new LongVector(values, null, count));
+        return Math.max(0, Math.max(range.max(), ~range.min()));
     }
 
     /** Returns {@code left * leftFactor + right * rightFactor}. */

@@ -136,6 +136,9 @@ final class BlockSlices {
         // The loads of one loop without unpredictable branches miss the cache together.
         int[] rows = pool.getScratchInts(SimdSlices.WORD_COUNT * Long.SIZE);
         int count = SimdKernels.selectBits(outerRows, SimdSlices.WORD_COUNT, rows);
+        if (count == 0) {
+            return;
+        }
         PackedLongs values = segment.openPackedBlock(column, block);
         for (int index = 0; index < count; index++) {
             int row = rows[index];

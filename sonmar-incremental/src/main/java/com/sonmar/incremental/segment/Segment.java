@@ -118,10 +118,17 @@ public record Segment(
     }
 
     PackedLongs openPackedBlock(int columnIndex, int block) {
-        int[] offsets = columns.get(columnIndex).blockOffsets();
-        return data.findResidentBytes() instanceof ByteBuffer resident
-                ? PackedLongs.openAt(resident, offsets[block], getBlockRowCount(block))
-                : PackedLongs.openAt(data.readRange(offsets[block], offsets[block + 1]), 0, getBlockRowCount(block));
+        SegmentColumn column = columns.get(columnIndex);
+        if (data.findResidentBytes() instanceof ByteBuffer resident) {
+            return new PackedLongs(
+                    resident,
+                    column.getValuesOffset(block),
+                    getBlockRowCount(block),
+                    column.getBitWidth(block),
+                    column.getBase(block));
+        }
+        int[] offsets = column.blockOffsets();
+        return PackedLongs.openAt(data.readRange(offsets[block], offsets[block + 1]), 0, getBlockRowCount(block));
     }
 
     private record PackedBlock(Segment segment, int columnIndex, int block) implements EncodedColumn {

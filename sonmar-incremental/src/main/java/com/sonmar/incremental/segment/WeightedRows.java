@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins the rows of several {@link SegmentCells} into batches of the input of a {@link CellPlan}. Used by one thread. */
 final class WeightedRows {
     private static final int MAX_ROW_COUNT = 512;
+    private static final int INITIAL_ROW_COUNT = 32;
 
     private final Consumer<Batch> consumer;
     private final @Nullable BytesVector[] dictionaries;
@@ -21,14 +22,14 @@ final class WeightedRows {
     /** The packed values of each scan column. */
     private final long[][] values;
 
-    private final long[] weights = new long[MAX_ROW_COUNT];
+    private long[] weights = new long[INITIAL_ROW_COUNT];
     private int rowCount;
 
     /** {@code consumer} keeps no batch. */
     WeightedRows(int columnCount, Consumer<Batch> consumer) {
         this.consumer = consumer;
         dictionaries = new BytesVector[columnCount];
-        values = new long[columnCount][MAX_ROW_COUNT];
+        values = new long[columnCount][INITIAL_ROW_COUNT];
     }
 
     /** The scan's columns are at {@code columnIndexes} in {@code segment}. */
@@ -66,6 +67,10 @@ final class WeightedRows {
     }
 
     private void addRow(long[] rowValues, long weight) {
+        if (rowCount == weights.length) {
+            weights = Arrays.copyOf(weights, MAX_ROW_COUNT);
+            Arrays.setAll(values, column -> Arrays.copyOf(values[column], MAX_ROW_COUNT));
+        }
         for (int column = 0; column < values.length; column++) {
             values[column][rowCount] = rowValues[column];
         }
