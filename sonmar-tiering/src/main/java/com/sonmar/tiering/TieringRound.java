@@ -1,5 +1,7 @@
 package com.sonmar.tiering;
 
+import java.util.concurrent.Semaphore;
+import com.sonmar.keyed.KeyLocator;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
@@ -51,7 +53,7 @@ final class TieringRound {
     private static final int SLICE_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT * 5 / 8;
 
     /** A shorter remainder joins the previous slice, so that it does not need compaction. */
-    private static final int MIN_LAST_SLICE_ROW_COUNT = DataFileWriter.SMALL_FILE_ROW_COUNT * 3 / 2;
+    private static final int MAX_SLICE_ROW_COUNT = SLICE_ROW_COUNT + DataFileWriter.SMALL_FILE_ROW_COUNT * 3 / 2;
 
     private static final int MAX_PENDING_SLICE_COUNT = 1;
 
@@ -69,6 +71,9 @@ final class TieringRound {
     /** The size at which a slice or a pass of wide rows ends. */
     private final long maxSliceBytes;
 
+    /** If all shards read at once, their slices would be complete at once too, and the network and the writers would take turns. */
+    private final Semaphore readPermits;
+
     private final Queue<WrittenFile> files = new ConcurrentLinkedQueue<>();
     private final Queue<List<ChangeBlock>> smallSlices = new ConcurrentLinkedQueue<>();
 
@@ -84,6 +89,7 @@ final class TieringRound {
         table = base.definition();
         start = context.archive().loadCoverage(base);
         offsets = start.offsets().clone();
+        readPermits = new Semaphore(context.writerPool().getThreadCount(), true);
         maxSliceBytes = context.memory().getCapacityBytes()
                 / CAPACITY_TO_SLICE_RATIO
                 / BucketRouter.getUsedShardCount(table, start.positions().size());
@@ -128,8 +134,7 @@ final class TieringRound {
         List<WrittenFile> shardFiles = new ArrayList<>();
         for (long position = range.start(); position < range.end(); ) {
             List<ChangeBlock> blocks = new ArrayList<>();
-            position = readBlocks(
-                    new LogRange(range.shard(), position, range.end()), maxRowCount, maxSliceBytes, blocks::addAll);
+            position = readBlocks(new LogRange(range.shard(), position, range.end()), maxRowCount, maxSliceBytes, blocks);
             if (!blocks.isEmpty()) {
                 shardFiles.addAll(writePass(
                         range.shard(), blocks, Transforms.mapList(shardFiles, WrittenFile::file), maxLookupCount));
@@ -164,15 +169,19 @@ final class TieringRound {
         List<ChangeBlock> blocks = new ArrayList<>();
         Deque<Future<Future<List<WrittenFile>>>> writes = new ArrayDeque<>();
         try {
-            readBlocks(range, Long.MAX_VALUE, Long.MAX_VALUE, newBlocks -> {
-                blocks.addAll(newBlocks);
-                while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT
+            for (long position = range.start(); position < range.end(); ) {
+                position = readBlocks(
+                        new LogRange(range.shard(), position, range.end()),
+                        MAX_SLICE_ROW_COUNT - ChangeBlock.countRows(blocks),
+                        maxSliceBytes + 1 - ChangeBlock.countBytes(blocks),
+                        blocks);
+                while (ChangeBlock.countRows(blocks) >= MAX_SLICE_ROW_COUNT
                         || ChangeBlock.countBytes(blocks) > maxSliceBytes) {
                     List<ChangeBlock> slice = removeFirstSlice(blocks);
                     writes.addLast(context.writerPool().submitJob(() -> writeSlice(slice, range.shard())));
                     awaitWrites(writes, MAX_PENDING_SLICE_COUNT);
                 }
-            });
+            }
             if (ChangeBlock.countRows(blocks) >= MIN_JOB_ROW_COUNT || !writes.isEmpty()) {
                 writes.addLast(context.writerPool().submitJob(() -> writeSlice(blocks, range.shard())));
             } else if (!blocks.isEmpty()) {
@@ -184,23 +193,32 @@ final class TieringRound {
         }
     }
 
-    /** Passes on the changes of {@code range} until they exceed {@code maxRowCount} or {@code maxByteCount}, and returns the position reached. */
-    private long readBlocks(LogRange range, long maxRowCount, long maxByteCount, Consumer<List<ChangeBlock>> consumer) {
+    /** Adds the changes of {@code range} to {@code blocks} until they reach {@code maxRowCount} or {@code maxByteCount}, and returns the position reached. */
+    private long readBlocks(LogRange range, long maxRowCount, long maxByteCount, List<ChangeBlock> blocks) {
         ChangeBlockWriter writer = new ChangeBlockWriter(table, offsets, context.memory());
-        long end = new TableLogReader(
-                        context.log(),
-                        table.id(),
-                        range.shard(),
-                        spreadPeriod.isZero() ? TableLogReader.MAX_READ_BYTES : TableLogReader.BACKGROUND_READ_BYTES)
-                .readRange(
-                        range.start(),
-                        range.end(),
-                        maxRowCount,
-                        maxByteCount,
-                        result -> consumer.accept(writer.writeBlocks(result.entries().stream()
-                                .filter(entry ->
-                                        entry.position() < range.end() && !RowChanges.isTruncated(table, entry))
-                                .toList())));
+        TableLogReader reader = new TableLogReader(
+                context.log(),
+                table.id(),
+                range.shard(),
+                spreadPeriod.isZero() ? TableLogReader.MAX_READ_BYTES : TableLogReader.BACKGROUND_READ_BYTES);
+        try {
+            readPermits.acquire();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        long end;
+        try {
+            end = reader.readRange(
+                    range.start(),
+                    range.end(),
+                    maxRowCount,
+                    maxByteCount,
+                    result -> blocks.addAll(writer.writeBlocks(result.entries().stream()
+                            .filter(entry -> entry.position() < range.end() && !RowChanges.isTruncated(table, entry))
+                            .toList())));
+        } finally {
+            readPermits.release();
+        }
         for (int bucket = range.shard();
                 bucket < offsets.length;
                 bucket += context.log().getShardCount()) {
