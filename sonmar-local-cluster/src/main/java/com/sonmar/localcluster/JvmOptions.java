@@ -160,7 +160,7 @@ final class JvmOptions {
 
     private static List<String> listRoleOptions(Role role) {
         List<String> options = new ArrayList<>(getProfile(role).options());
-        if (role == Role.WORKER || role == Role.SCANNER || role == Role.GATEWAY) {
+        if (role == Role.WORKER || role == Role.SCANNER || role == Role.GATEWAY || role == Role.TIERING) {
             options.addAll(SHORT_COMPILER_QUEUE);
         }
         return options;
