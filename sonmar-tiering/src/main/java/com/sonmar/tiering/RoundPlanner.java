@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
  * steps. It estimates the rows of one shard from samples, because {@link TieringRound} bounds its memory for any range.
  */
 record RoundPlanner(LogClient log, int maxShardRowCount) {
-    /** Leaves room for a shard with more changes than the counted one, which would need a second pass. */
-    private static final double KEYED_PASS_FRACTION = 0.75;
+    /** A keyed change counts as this many rows. */
+    private static final int KEYED_ROW_WEIGHT = 4;
 
     /** The shard's range has this many parts, each with a sample at its start. */
     private static final int SAMPLE_COUNT = 16;
@@ -34,9 +34,7 @@ record RoundPlanner(LogClient log, int maxShardRowCount) {
                 .boxed()
                 .max(Comparator.comparingLong(candidate -> ends.get(candidate) - start.get(candidate)))
                 .orElseThrow();
-        long maxRowCount = table.isKeyed()
-                ? (long) Math.ceil(KEYED_PASS_FRACTION * TieringRound.getMaxPassRowCount(maxShardRowCount))
-                : maxShardRowCount;
+        long maxRowCount = table.isKeyed() ? Math.ceilDiv(maxShardRowCount, KEYED_ROW_WEIGHT) : maxShardRowCount;
         long position = estimateEndPosition(
                 new TableLogReader(log, table.id(), shard, SAMPLE_BYTES),
                 start.get(shard),

@@ -40,13 +40,16 @@ final class SharedRound {
 
     private static final Duration PART_TIMEOUT = Duration.ofMinutes(1);
 
+    /** A step of a backlog has the most rows, and shares its node with the steps of other tables. */
+    private static final Duration BACKLOG_PART_TIMEOUT = Duration.ofMinutes(3);
+
     private final TieringContext context;
     private final TieringPeers peers;
 
     /** {@code endPositions} is 0 for the shards of other parts. */
-    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {
+    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod, boolean isBacklog) {
         Duration getTimeout() {
-            return PART_TIMEOUT.plus(spreadPeriod);
+            return isBacklog ? BACKLOG_PART_TIMEOUT : PART_TIMEOUT.plus(spreadPeriod);
         }
     }
 
@@ -112,7 +115,7 @@ final class SharedRound {
 
     /** Returns the same change as {@link TieringRound#writeChange}, in other files. */
     SnapshotChange.Tiering writeChange(
-            ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod) {
+            ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod, boolean isBacklog) {
         int shardCount = endPositions.size();
         Map<Member, PartRequest> requests = Maps.transformValues(
                 peers.assignShards(shardCount, base.definition().id() * shardCount),
@@ -122,7 +125,7 @@ final class SharedRound {
                         IntStream.range(0, shardCount)
                                 .mapToObj(shard -> shards.contains(shard) ? endPositions.get(shard) : 0L)
                                 .toList(),
-                        spreadPeriod));
+                        spreadPeriod, isBacklog));
         return mergeParts(
                 context.archive().loadCoverage(base),
                 peers.runRequests(WRITE_PART, requests, PartRequest::getTimeout, this::writePart));

@@ -353,18 +353,19 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         if (target.cut().barrierVersion() < minBarrierVersion) {
             return RoundResult.TRUNCATED;
         }
-        CutPositions endCut = new RoundPlanner(
-                        context.log(), context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD))
+        int maxShardRowCount = context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD);
+        int minSharedRowCount = context.settings().get(TieringSettings.SHARED_ROUND_ROWS);
+        CutPositions endCut = new RoundPlanner(context.log(), maxShardRowCount)
                 .findEndCut(head.definition(), coverage.positions(), minBarrierVersion, target.cut());
         List<Long> positions = endCut.positions();
         boolean isBehind = !positions.equals(target.cut().positions());
         Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
-        SnapshotChange.Tiering change = remainingSharedRoundCount > 0
-                ? sharedRound.writeChange(locations, head, positions, spreadPeriod)
+        SnapshotChange.Tiering change = remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount)
+                ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind)
                 : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
-        remainingSharedRoundCount = rowCount >= context.settings().get(TieringSettings.SHARED_ROUND_ROWS)
+        remainingSharedRoundCount = rowCount >= minSharedRowCount
                 ? SHARED_ROUND_COUNT
                 : Math.max(0, remainingSharedRoundCount - 1);
         boolean coversContent = snapshot.mayBeAheadOfLog() && endCut.barrierVersion() >= contentCommitVersion;

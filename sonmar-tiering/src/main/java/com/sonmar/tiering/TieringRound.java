@@ -47,8 +47,11 @@ final class TieringRound {
     /** A shard that waits for the log or for a writer uses no core. */
     private static final int SHARDS_PER_WRITER = 2;
 
-    /** A keyed change takes this many times the memory of an appended row, with its digest and its index slots. */
+    /** A keyed change takes this many times the memory of an appended row, with its digest and the arrays of its sort. */
     private static final int KEYED_ROW_WEIGHT = 3;
+
+    /** A pass is sorted on the heap of one writer, and becomes one file. */
+    private static final int MAX_PASS_ROW_COUNT = 1_400_000;
 
     private static final int SLICE_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT * 5 / 8;
 
@@ -96,8 +99,8 @@ final class TieringRound {
     }
 
     /** Returns how many changes of a keyed table's shard are in memory at once, plus one reply of the log. */
-    static long getMaxPassRowCount(int maxShardRowCount) {
-        return Math.ceilDiv(maxShardRowCount, KEYED_ROW_WEIGHT);
+    private static long getMaxPassRowCount(int maxShardRowCount) {
+        return Math.min(MAX_PASS_ROW_COUNT, Math.ceilDiv(maxShardRowCount, KEYED_ROW_WEIGHT));
     }
 
     /** Returns the change that advances the archive to {@code endPositions}, which are committed. Call it once. */

@@ -14,7 +14,7 @@ public final class TieringSettings {
             "Minimum time between the catalog versions that advance the log positions of all tables with no new rows, so that the log can be trimmed. A shorter cut.retention replaces it.");
     public static final Setting<Integer> ROUND_ROWS_PER_SHARD = Setting.ofInteger(
             "tiering.round-rows-per-shard",
-            4_200_000,
+            10_000_000,
             1,
             100_000_000,
             "Number of rows of a shard after which a tiering round ends at the next cut. A change of a keyed table counts as four.");
