@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
@@ -10,11 +11,14 @@ import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.parquet.ColumnStatistics;
 import com.sonmar.common.codec.ChecksummedCodec;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Value;
+import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
+import com.sonmar.tiering.summary.RoundSummarizer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +51,12 @@ final class SharedRound {
     private final TieringPeers peers;
 
     /** {@code endPositions} is 0 for the shards of other parts. */
-    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod, boolean isBacklog) {
+    record PartRequest(
+            ObjectLocations locations,
+            TableEntry base,
+            List<Long> endPositions,
+            Duration spreadPeriod,
+            boolean isBacklog) {
         Duration getTimeout() {
             return isBacklog ? BACKLOG_PART_TIMEOUT : PART_TIMEOUT.plus(spreadPeriod);
         }
@@ -57,7 +66,9 @@ final class SharedRound {
     record PartReply(
             LogCoverage end,
             List<EncodedFile> files,
-            @Nullable String deletesLocation) {}
+            @Nullable String deletesLocation,
+            RoundSummarizer.PartCells cells,
+            Duration duration) {}
 
     /** It has the earlier deletes of each file too, so its size follows the table's, and it is an object instead of a message. */
     private record PartDeletes(List<EncodedDeletes> files) {}
@@ -113,27 +124,53 @@ final class SharedRound {
         this.peers = peers;
     }
 
-    /** Returns the same change as {@link TieringRound#writeChange}, in other files. */
+    /**
+     * Returns the same change as {@link TieringRound#writeChange}, in other files. {@code balancer} divides the backlog of an
+     * append-only table. A keyed table's shards stay on the nodes that have their key indexes.
+     */
     SnapshotChange.Tiering writeChange(
-            ObjectLocations locations, TableEntry base, List<Long> endPositions, Duration spreadPeriod, boolean isBacklog) {
+            ObjectLocations locations,
+            TableEntry base,
+            List<Long> endPositions,
+            Duration spreadPeriod,
+            boolean isBacklog,
+            ShardBalancer balancer) {
         int shardCount = endPositions.size();
+        boolean isBalanced = isBacklog && !base.definition().isKeyed();
+        Map<Member, List<Integer>> shardsByNode = isBalanced
+                ? balancer.assignShards(
+                        peers.listNodes(), BucketRouter.getUsedShardCount(base.definition(), shardCount))
+                : peers.assignShards(shardCount, base.definition().id() * shardCount);
         Map<Member, PartRequest> requests = Maps.transformValues(
-                peers.assignShards(shardCount, base.definition().id() * shardCount),
+                shardsByNode,
                 shards -> new PartRequest(
                         locations,
                         base,
                         IntStream.range(0, shardCount)
                                 .mapToObj(shard -> shards.contains(shard) ? endPositions.get(shard) : 0L)
                                 .toList(),
-                        spreadPeriod, isBacklog));
-        return mergeParts(
-                context.archive().loadCoverage(base),
-                peers.runRequests(WRITE_PART, requests, PartRequest::getTimeout, this::writePart));
+                        spreadPeriod,
+                        isBacklog));
+        List<PartReply> parts = peers.runRequests(WRITE_PART, requests, PartRequest::getTimeout, this::writePart);
+        if (isBalanced) {
+            balancer.recordRound(Streams.zip(
+                            shardsByNode.entrySet().stream(),
+                            parts.stream(),
+                            (shards, part) -> new ShardBalancer.PartTime(
+                                    shards.getKey(), shards.getValue().size(), part.duration))
+                    .toList());
+        }
+        return context.createSummarizer(locations, base)
+                .attachCells(
+                        mergeParts(context.archive().loadCoverage(base), parts),
+                        Transforms.mapList(parts, PartReply::cells));
     }
 
     PartReply writePart(PartRequest request) {
-        SnapshotChange.Tiering change = new TieringRound(context, request.locations, request.base, request.spreadPeriod)
-                .writeChange(request.endPositions);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        TieringRound.Part part = new TieringRound(context, request.locations, request.base, request.spreadPeriod)
+                .writePart(request.endPositions);
+        SnapshotChange.Tiering change = part.change();
         context.meterRegistry().counter("sonmar.tiering.parts").increment();
         String deletesLocation = null;
         if (!change.deletedRows().isEmpty()) {
@@ -149,7 +186,9 @@ final class SharedRound {
         return new PartReply(
                 change.end(),
                 change.addedFiles().stream().map(EncodedFile::encodeFile).toList(),
-                deletesLocation);
+                deletesLocation,
+                part.cells(),
+                stopwatch.elapsed());
     }
 
     /** Each part advances only its own shards and their buckets, so the maximum is the sum of all progress. */

@@ -64,6 +64,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     private final TieringContext context;
     private final SharedRound sharedRound;
+    private final ShardBalancer balancer = new ShardBalancer();
     private final long tableId;
     private final Map<TableOption, String> options;
     private final Duration interval;
@@ -360,14 +361,14 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         List<Long> positions = endCut.positions();
         boolean isBehind = !positions.equals(target.cut().positions());
         Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
-        SnapshotChange.Tiering change = remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount)
-                ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind)
-                : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
+        SnapshotChange.Tiering change =
+                remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount)
+                        ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind, balancer)
+                        : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
-        remainingSharedRoundCount = rowCount >= minSharedRowCount
-                ? SHARED_ROUND_COUNT
-                : Math.max(0, remainingSharedRoundCount - 1);
+        remainingSharedRoundCount =
+                rowCount >= minSharedRowCount ? SHARED_ROUND_COUNT : Math.max(0, remainingSharedRoundCount - 1);
         boolean coversContent = snapshot.mayBeAheadOfLog() && endCut.barrierVersion() >= contentCommitVersion;
         if (change.end().equals(change.start()) && !coversContent) {
             return RoundResult.CAUGHT_UP;
@@ -375,7 +376,6 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         if (readHead().tieringPaused()) {
             return RoundResult.PAUSED;
         }
-        change = summaries.summarizeRound(head, change);
         if (coversContent) {
             change = change.withCoveredContent(contentId);
         }

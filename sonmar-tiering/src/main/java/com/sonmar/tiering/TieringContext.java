@@ -12,7 +12,10 @@ import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
+import com.sonmar.tiering.summary.RoundSummarizer;
+import com.sonmar.tiering.summary.SummaryLimits;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +57,11 @@ record TieringContext(
 
     DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {
         return new DataFileWriter(archive.getStore(), locations, table, shard, writerPool.getBufferBytes());
+    }
+
+    RoundSummarizer createSummarizer(ObjectLocations locations, TableEntry base) {
+        return new RoundSummarizer(
+                archive, reader, writerPool, locations, SummaryLimits.create(writerPool, settings), base);
     }
 
     private void writeNewBarrier() {

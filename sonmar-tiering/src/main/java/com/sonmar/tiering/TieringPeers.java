@@ -29,16 +29,20 @@ record TieringPeers(Membership membership, RpcClient rpc, Member self) {
     private static final Logger LOGGER = LoggerFactory.getLogger(TieringPeers.class);
     private static final long MEMBERSHIP_POLL_MILLIS = 500;
 
+    List<Member> listNodes() {
+        List<Member> members = membership.getMembers(Role.TIERING);
+        return members.isEmpty() ? List.of(self) : members;
+    }
+
     /** Returns the shards of each node. Shard 0 goes to the node with the index {@code offset}, modulo the node count. */
     Map<Member, List<Integer>> assignShards(int shardCount, long offset) {
-        List<Member> members = membership.getMembers(Role.TIERING);
-        List<Member> nodes = members.isEmpty() ? List.of(self) : members;
+        List<Member> nodes = listNodes();
         return IntStream.range(0, shardCount)
                 .boxed()
                 .collect(Collectors.groupingBy(shard -> nodes.get(Math.floorMod(offset + shard, nodes.size()))));
     }
 
-    /** Runs all requests at once, and returns their replies. {@code handler} is this node's implementation of {@code method}. */
+    /** Runs all requests at once, and returns their replies in the same order. {@code handler} is this node's implementation of {@code method}. */
     <Q, R> List<R> runRequests(
             RpcMethod<Q, R> method,
             Map<Member, Q> requestsByNode,

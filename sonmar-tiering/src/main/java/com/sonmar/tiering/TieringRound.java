@@ -1,13 +1,13 @@
 package com.sonmar.tiering;
 
-import java.util.concurrent.Semaphore;
-import com.sonmar.keyed.KeyLocator;
+import com.google.common.collect.Iterables;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -20,6 +20,7 @@ import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.tiering.summary.RoundSummarizer;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,12 +32,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Copies a range of each shard's log into data files and deletion vectors, in bounded memory and without committing them. */
+/** Copies a range of each shard's log into data files, deletion vectors and cells, in bounded memory and without committing them. */
 final class TieringRound {
     /** An append-only table's shards share a file until it has this many rows. */
     private static final long MIN_JOB_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 3;
@@ -70,6 +71,7 @@ final class TieringRound {
     private final LogCoverage start;
     private final Duration spreadPeriod;
     private final long[] offsets;
+    private final RoundSummarizer summarizer;
 
     /** The size at which a slice or a pass of wide rows ends. */
     private final long maxSliceBytes;
@@ -83,6 +85,9 @@ final class TieringRound {
     /** All deleted rows of each file from which the round deletes a row that is still live. */
     private final Map<ArchiveFile, RoaringBitmap> deletedRows = new ConcurrentHashMap<>();
 
+    /** {@code change} lacks the cells. */
+    record Part(SnapshotChange.Tiering change, RoundSummarizer.PartCells cells) {}
+
     /** The round works on one shard at a time, unless that would take longer than {@code spreadPeriod}. */
     TieringRound(TieringContext context, ObjectLocations locations, TableEntry base, Duration spreadPeriod) {
         this.spreadPeriod = spreadPeriod;
@@ -92,6 +97,7 @@ final class TieringRound {
         table = base.definition();
         start = context.archive().loadCoverage(base);
         offsets = start.offsets().clone();
+        summarizer = context.createSummarizer(locations, base);
         readPermits = new Semaphore(context.writerPool().getThreadCount(), true);
         maxSliceBytes = context.memory().getCapacityBytes()
                 / CAPACITY_TO_SLICE_RATIO
@@ -105,6 +111,12 @@ final class TieringRound {
 
     /** Returns the change that advances the archive to {@code endPositions}, which are committed. Call it once. */
     SnapshotChange.Tiering writeChange(List<Long> endPositions) {
+        Part part = writePart(endPositions);
+        return summarizer.attachCells(part.change, List.of(part.cells));
+    }
+
+    /** Like {@link #writeChange}, for some shards of a round. */
+    Part writePart(List<Long> endPositions) {
         List<Long> positions = ShardPositions.getMax(start.positions(), endPositions);
         List<LogRange> ranges = IntStream.range(0, BucketRouter.getUsedShardCount(table, positions.size()))
                 .mapToObj(shard -> new LogRange(shard, start.positions().get(shard), positions.get(shard)))
@@ -128,7 +140,12 @@ final class TieringRound {
                         groupSmallSlices(),
                         slice -> writeSlice(slice, ArchiveFile.ANY_SHARD),
                         uploads -> files.addAll(Futures.getResult(uploads)));
-        return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
+        SnapshotChange.Tiering change =
+                new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
+        if (table.isKeyed()) {
+            summarizer.addFiles(change);
+        }
+        return new Part(change, summarizer.finishCells());
     }
 
     /** A pass is read whole, since its last change may supersede its first. It deletes from the files of the earlier passes. */
@@ -137,7 +154,8 @@ final class TieringRound {
         List<WrittenFile> shardFiles = new ArrayList<>();
         for (long position = range.start(); position < range.end(); ) {
             List<ChangeBlock> blocks = new ArrayList<>();
-            position = readBlocks(new LogRange(range.shard(), position, range.end()), maxRowCount, maxSliceBytes, blocks);
+            position =
+                    readBlocks(new LogRange(range.shard(), position, range.end()), maxRowCount, maxSliceBytes, blocks);
             if (!blocks.isEmpty()) {
                 shardFiles.addAll(writePass(
                         range.shard(), blocks, Transforms.mapList(shardFiles, WrittenFile::file), maxLookupCount));
@@ -260,8 +278,12 @@ final class TieringRound {
 
     private Future<List<WrittenFile>> writeSlice(List<ChangeBlock> slice, int shard) {
         DataFileWriter writer = context.createWriter(locations, table, shard);
-        slice.forEach(block -> writer.appendEncodedRows(block.openChanges(table).rows()));
-        return context.writerPool().finishFilesAsync(writer);
+        Iterable<EncodedBatch> batches =
+                Iterables.transform(slice, block -> block.openChanges(table).rows());
+        batches.forEach(writer::appendEncodedRows);
+        Future<List<WrittenFile>> uploads = context.writerPool().finishFilesAsync(writer);
+        summarizer.addRows(batches);
+        return uploads;
     }
 
     private void addDeletedRows(ArchiveFile file, KeyDigests sortedKeys) {

@@ -20,6 +20,7 @@ import com.sonmar.log.StagedPart;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.PendingChange;
 import com.sonmar.metadata.TableEntry;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,6 +73,22 @@ class SnapshotCutTest {
         fixture.tierTable(table);
 
         assertThat(listCoverages(table)).hasSizeGreaterThan(3).isSubsetOf(cuts).endsWith(cuts.getLast());
+    }
+
+    @Test
+    void firstStepOfABacklogIsShared() {
+        fixture = new TieringFixture(
+                directory, Map.of("tiering.shared-round-rows", "100", "tiering.round-rows-per-shard", "100"));
+        fixture.stopNode("tiering-1");
+        MeterRegistry meters =
+                fixture.startTieringNode("tiering-2", limitReplies()).meterRegistry();
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), null);
+        List<List<Long>> cuts = List.of(commitRows(table, 0, 1, 1000), commitRows(table, 1, 1, 1000));
+
+        fixture.tierTable(table);
+
+        assertThat(listCoverages(table)).isEqualTo(cuts);
+        assertThat(meters.counter("sonmar.tiering.parts").count()).isEqualTo(2);
     }
 
     /** Each pass supersedes rows of the files that the earlier passes have written, and of the previous snapshot. */

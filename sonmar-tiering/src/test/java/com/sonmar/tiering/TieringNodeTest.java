@@ -165,22 +165,6 @@ class TieringNodeTest {
     }
 
     @Test
-    void nodesShareTheFirstRoundOfABacklog() {
-        fixture = new TieringFixture(
-                directory, Map.of("tiering.shared-round-rows", "100", "tiering.round-rows-per-shard", "100"));
-        fixture.stopNode("tiering-1");
-        MeterRegistry meters = fixture.startTieringNode("tiering-2").meterRegistry();
-        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
-        appendEvents(table, 0, 1000);
-        appendEvents(table, 1000, 1000);
-
-        fixture.tierTable(table);
-
-        assertThat(meters.counter("sonmar.tiering.parts").count()).isEqualTo(2);
-        assertThat(fixture.readRows(fixture.readHead(table), List.of(0))).hasSize(2000);
-    }
-
-    @Test
     void nodesShareTheRoundsAfterALargeOne() {
         fixture = new TieringFixture(directory, Map.of("tiering.shared-round-rows", "100"));
         fixture.startTieringNode("tiering-2");
@@ -397,7 +381,8 @@ class TieringNodeTest {
                                 new ObjectLocations(fixture.getTableLocation(table), "lease"),
                                 fixture.readHead(table),
                                 fixture.getEndPositions(),
-                                Duration.ZERO, false),
+                                Duration.ZERO,
+                                false),
                         TIMEOUT)
                 .join();
 

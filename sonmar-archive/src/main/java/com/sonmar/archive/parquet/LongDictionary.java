@@ -1,6 +1,5 @@
 package com.sonmar.archive.parquet;
 
-import com.google.common.math.IntMath;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;

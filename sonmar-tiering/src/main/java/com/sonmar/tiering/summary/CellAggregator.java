@@ -8,13 +8,18 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.FileBatch;
 import com.sonmar.archive.IntegerRange;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
@@ -38,7 +43,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Computes the cells of data files, with at most {@code maxBytes} for each file. */
+/** Computes the cells of rows, with at most {@code maxBytes} for each file or slice. */
 record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
     private static final int MAX_FETCH_COUNT = 8;
@@ -52,6 +57,9 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
         }
     }
 
+    /** @param timeRange has each time that is not NULL */
+    private record InputShape(IntegerRange timeRange, boolean mayHaveNullTimes, boolean isRemoval) {}
+
     /**
      * Reads each file once for all {@code targets}, which are of {@code table}, on at most {@code threadCount} threads. As many
      * further files are fetched meanwhile.
@@ -60,10 +68,7 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
         Semaphore threads = new Semaphore(threadCount);
         try (TaskGroup tasks = new TaskGroup(2 * threadCount)) {
             for (FileRows input : inputs) {
-                IntegerRange range = input.file().sortRange();
-                List<Target> fileTargets = targets.stream()
-                        .filter(target -> target.times.overlaps(range.min(), range.max()))
-                        .toList();
+                List<Target> fileTargets = selectTargets(targets, input.file().sortRange());
                 if (!fileTargets.isEmpty()) {
                     tasks.submit(() -> addFile(table, input, fileTargets, threads));
                 }
@@ -72,9 +77,41 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
         }
     }
 
-    private void addFile(TableDefinition table, FileRows input, List<Target> targets, Semaphore threads) {
-        ArchiveFile file = input.file();
-        List<Integer> columns = Stream.concat(
+    /** Aggregates {@code batches}, whose first columns are those of {@code table}, on the calling thread. */
+    void addBatches(TableDefinition table, Iterable<EncodedBatch> batches, List<Target> targets) {
+        IntegerRange timeRange = IntegerRange.EMPTY;
+        boolean hasNullTimes = false;
+        ArrayPool arrays = ArrayPool.createRecycling();
+        for (EncodedBatch batch : batches) {
+            LongSummary times = LongSummary.of(batch.decodeColumn(requireNonNull(table.timeColumn()), arrays));
+            timeRange = timeRange.merge(new IntegerRange(times.min(), times.max()));
+            hasNullTimes |= times.hasNulls();
+            arrays.releaseArrays();
+        }
+        List<Target> sliceTargets = selectTargets(targets, timeRange);
+        if (sliceTargets.isEmpty()) {
+            return;
+        }
+        List<Integer> columns = listColumns(table, sliceTargets);
+        aggregateRows(
+                new InputShape(timeRange, hasNullTimes, false),
+                columns,
+                sink -> batches.forEach(batch -> Batches.splitRows(
+                                batch.withColumns(Transforms.mapList(columns, batch.columns()::get))
+                                        .decodeRows())
+                        .forEach(sink)),
+                sliceTargets);
+    }
+
+    private static List<Target> selectTargets(List<Target> targets, IntegerRange timeRange) {
+        return targets.stream()
+                .filter(target ->
+                        timeRange.min() <= timeRange.max() && target.times.overlaps(timeRange.min(), timeRange.max()))
+                .toList();
+    }
+
+    private static List<Integer> listColumns(TableDefinition table, List<Target> targets) {
+        return Stream.concat(
                         Stream.of(requireNonNull(table.timeColumn())),
                         targets.stream()
                                 .flatMap(target ->
@@ -82,6 +119,11 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                                 .map(field -> field.findIndex(table)))
                 .distinct()
                 .toList();
+    }
+
+    private void addFile(TableDefinition table, FileRows input, List<Target> targets, Semaphore threads) {
+        ArchiveFile file = input.file();
+        List<Integer> columns = listColumns(table, targets);
         TimeRanges times = targets.stream().map(Target::times).reduce(TimeRanges.NONE, TimeRanges::unite);
         RoaringBitmap selectedRows = input.rowLoader().get();
         List<Iterator<FileBatch>> rowGroups = TaskGroup.mapConcurrently(
@@ -100,31 +142,31 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
             throw Futures.toCancellation(e);
         }
         try {
-            pool.runJob(() -> aggregateRows(input, columns, nonemptyBatches, targets));
+            // Only a file with a day is known to have no NULL time.
+            InputShape shape = new InputShape(file.sortRange(), file.day() == null, input.isRemoval());
+            pool.runJob(() -> aggregateRows(shape, columns, nonemptyBatches::forEachRemaining, targets));
         } finally {
             threads.release();
         }
     }
 
-    private FileRows aggregateRows(
-            FileRows input, List<Integer> columns, Iterator<Batch> batches, List<Target> targets) {
+    private InputShape aggregateRows(
+            InputShape input, List<Integer> columns, Consumer<Consumer<Batch>> batchSource, List<Target> targets) {
         MemoryBudget budget = new MemoryBudget(maxBytes);
         List<FragmentExecutor> executors = targets.stream()
                 .map(target -> createExecutor(target, input, columns, budget))
                 .toList();
         List<Consumer<Batch>> sinks =
                 executors.stream().map(FragmentExecutor::createSink).toList();
-        batches.forEachRemaining(rows -> sinks.forEach(sink -> sink.accept(rows)));
+        batchSource.accept(rows -> sinks.forEach(sink -> sink.accept(rows)));
         for (int index = 0; index < targets.size(); index++) {
             executors.get(index).finish(Runnable::run).forEach(targets.get(index)::addCells);
         }
         return input;
     }
 
-    /** Only a file with a day is known to have no NULL time. */
     private static FragmentExecutor createExecutor(
-            Target target, FileRows input, List<Integer> columns, MemoryBudget budget) {
-        ArchiveFile file = input.file();
+            Target target, InputShape input, List<Integer> columns, MemoryBudget budget) {
         CellLayout layout = target.cells.getLayout();
         UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, columns::indexOf);
         List<Expression> keys = new ArrayList<>(Plans.rewriteAll(layout.listKeys(input.isRemoval()), remap));
@@ -139,10 +181,10 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
                                 time,
                                 new Expression.Constant(new Value(time.type(), 0L))),
                         time.type()));
-        IntegerRange range = file.sortRange();
+        IntegerRange range = input.timeRange();
         TimeRanges times = target.times.intersect(TimeRanges.of(range.min(), LongMath.saturatedAdd(range.max(), 1)));
         return new FragmentExecutor(
-                file.day() != null && times.encloses(range.min(), range.max())
+                !input.mayHaveNullTimes() && times.encloses(range.min(), range.max())
                         ? List.of()
                         : List.of(new Stage.Filter(
                                 SummaryTimes.createPredicate(time, times),

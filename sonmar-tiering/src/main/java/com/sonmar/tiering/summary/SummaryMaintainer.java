@@ -11,12 +11,10 @@ import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.SnapshotChange;
-import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -31,11 +29,9 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.tiering.WriterPool;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -43,11 +39,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one table's summaries: it adds each round's cells, creates and backfills summaries, and compacts their files. */
+/** Keeps one table's summaries: it creates and backfills them, and compacts their files. {@link RoundSummarizer} adds each round's cells. */
 public final class SummaryMaintainer {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryMaintainer.class);
 
@@ -100,24 +95,6 @@ public final class SummaryMaintainer {
     /** Thread-safe. */
     public void addDemand(SummaryDemand demand) {
         chooser.addDemand(demand);
-    }
-
-    /** Returns {@code round} with the cells of its rows. After a failure it has none, so its commit makes their days invalid. */
-    public SnapshotChange.Tiering summarizeRound(TableEntry head, SnapshotChange.Tiering round) {
-        SummaryIndex index = archive.loadSummaries(head);
-        if (index.summaries().isEmpty()) {
-            return round;
-        }
-        try {
-            return round.withSummaries(addRows(head.definition(), index, listRoundRows(round)));
-        } catch (RuntimeException e) {
-            Futures.checkInterrupted();
-            LOGGER.warn(
-                    "Table {} is tiered without the cells of its summaries",
-                    head.definition().name(),
-                    e);
-            return round;
-        }
     }
 
     public void dropSummary(SummaryDefinition definition) {
@@ -182,37 +159,6 @@ public final class SummaryMaintainer {
                     .isPresent());
         }
         return hasWorked;
-    }
-
-    private List<FileRows> listRoundRows(SnapshotChange.Tiering round) {
-        Map<ArchiveFile, RoaringBitmap> deletedRows = new HashMap<>(round.deletedRows());
-        List<FileRows> inputs = new ArrayList<>();
-        for (WrittenFile added : round.addedFiles()) {
-            RoaringBitmap deleted = Objects.requireNonNullElseGet(deletedRows.remove(added.file()), RoaringBitmap::new);
-            inputs.add(FileRows.ofLiveRows(added.file(), () -> deleted));
-        }
-        deletedRows.forEach(
-                (file, deleted) -> inputs.add(FileRows.ofNewDeletes(aggregator.reader(), file, () -> deleted)));
-        return inputs;
-    }
-
-    private SummaryIndex addRows(TableDefinition table, SummaryIndex index, List<FileRows> inputs) {
-        List<Summary> summaries = index.summaries().stream()
-                .filter(summary -> summary.definition().matchesTable(table))
-                .toList();
-        List<CellWriter> writers = new ArrayList<>();
-        List<CellAggregator.Target> targets = new ArrayList<>();
-        for (Summary summary : summaries) {
-            writers.add(new CellWriter(table, summary, limits.maxBytes() / summaries.size(), writerFactory));
-            targets.add(new CellAggregator.Target(
-                    writers.getLast().getCells(), SummaryTimes.findValidTimes(index, summary)));
-        }
-        aggregator.addRows(table, inputs, targets, aggregator.pool().getThreadCount());
-        return index.withSummaries(aggregator
-                .pool()
-                .runJobs(
-                        IntStream.range(0, summaries.size()).boxed().toList(),
-                        summary -> writers.get(summary).finishSummary(summaries.get(summary), TimeRanges.NONE)));
     }
 
     private boolean needsCleanup(TableEntry head) {

@@ -140,7 +140,7 @@ class KeyedSummaryTest {
                 });
         SnapshotChange.Tiering empty = fixture.createRound(added);
         SnapshotChange.Tiering round = new SnapshotChange.Tiering(empty.start(), empty.end(), added, deletedRows);
-        fixture.commitChange(hasCells ? fixture.getMaintainer().summarizeRound(head, round) : round);
+        fixture.commitChange(hasCells ? fixture.summarizeRound(head, round) : round);
     }
 
     private void checkCells() {

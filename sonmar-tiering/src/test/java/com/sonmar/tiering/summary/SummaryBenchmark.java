@@ -69,8 +69,7 @@ class SummaryBenchmark {
                     files.addAll(fixture.writeRows(List.of(drawRows(SLICE_ROW_COUNT, start + round * ROUND_MICROS))));
                 }
                 long startNanos = getCpuNanos();
-                SnapshotChange change =
-                        fixture.getMaintainer().summarizeRound(fixture.getCachedHead(), fixture.createRound(files));
+                SnapshotChange change = fixture.summarizeRound(fixture.getCachedHead(), fixture.createRound(files));
                 long cellNanos = getCpuNanos() - startNanos;
                 fixture.commitChange(change);
                 startNanos = getCpuNanos();

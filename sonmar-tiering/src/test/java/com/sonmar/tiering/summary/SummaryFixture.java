@@ -68,7 +68,7 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
 
     SummaryFixture(Path directory, List<Column> columns, List<Integer> primaryKey, SummaryLimits limits) {
         this.limits = limits;
-        cluster = new TieringFixture(directory, Map.of());
+        cluster = new TieringFixture(directory, Map.of("tiering.shared-round-rows", "1"));
         cluster.stopNode("tiering-1");
         archive = cluster.archive;
         reader = new ArchiveReader(cluster.store, 0);
@@ -126,7 +126,17 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     }
 
     void tierRows(Batch rows) {
-        commitChange(maintainer.summarizeRound(getCachedHead(), createRound(writeRows(List.of(rows)))));
+        commitChange(summarizeRound(getCachedHead(), createRound(writeRows(List.of(rows)))));
+    }
+
+    RoundSummarizer createSummarizer(TableEntry base) {
+        return new RoundSummarizer(archive, reader, pool, locations, limits, base);
+    }
+
+    SnapshotChange.Tiering summarizeRound(TableEntry base, SnapshotChange.Tiering round) {
+        RoundSummarizer summarizer = createSummarizer(base);
+        summarizer.addFiles(round);
+        return summarizer.attachCells(round, List.of(summarizer.finishCells()));
     }
 
     void importRows(Batch rows) {

@@ -166,8 +166,8 @@ class SummaryMaintainerTest {
     void roundCommitsAfterAnImportAndKeepsItsChangedDays() {
         finishMaintenance();
         TableEntry base = fixture.getCachedHead();
-        SnapshotChange round = fixture.getMaintainer()
-                .summarizeRound(base, fixture.createRound(fixture.writeRows(List.of(drawRows(50, 0, 1)))));
+        SnapshotChange round =
+                fixture.summarizeRound(base, fixture.createRound(fixture.writeRows(List.of(drawRows(50, 0, 1)))));
         fixture.importRows(drawRows(50, 5, 1));
 
         fixture.commitChange(base, round);
@@ -177,12 +177,49 @@ class SummaryMaintainerTest {
         checkCells();
     }
 
+    /** The first round runs on one node, and the second on both. */
+    @Test
+    void partsOfARoundAddTheCellsOfTheirLogEntries() {
+        fixture.getMaintainer().runStep();
+        TimeRanges times = findValidTimes();
+        TableDefinition table = fixture.getCachedHead().definition();
+        // The fixture's round has covered the first position of each shard.
+        fixture.cluster.appendChanges(table, drawRows(100, 0, 1), null);
+        fixture.cluster.startTieringNode("tiering-2");
+        fixture.cluster.startTieringNode("tiering-3");
+
+        for (int round = 1; round <= 2; round++) {
+            for (int rowCount : List.of(10, 500, 40_000, 500)) {
+                fixture.cluster.appendChanges(table, drawRows(rowCount, 0, DAY_COUNT), null);
+            }
+            fixture.cluster.tierTable(table);
+
+            assertThat(fixture.archive.loadSnapshot(fixture.getCachedHead()).getRowCount())
+                    .isEqualTo(5000 + round * 41_010);
+            assertThat(findValidTimes()).isEqualTo(times);
+            checkCells();
+        }
+    }
+
+    @Test
+    void roundHasNoCellsIfOneOfItsPartsLacksThem() {
+        finishMaintenance();
+        SnapshotChange.Tiering round = fixture.createRound(fixture.writeRows(List.of(drawRows(50, 3, 1))));
+        RoundSummarizer summarizer = fixture.createSummarizer(fixture.getCachedHead());
+
+        fixture.commitChange(summarizer.attachCells(
+                round, List.of(summarizer.finishCells(), new RoundSummarizer.PartCells(false, List.of()))));
+
+        assertThat(findValidTimes().contains(START + 3 * DAY)).isFalse();
+        checkCells();
+    }
+
     @Test
     void roundIsRefusedAfterOtherCellsWereCommitted() {
         fixture.getMaintainer().runStep();
         TableEntry base = fixture.getCachedHead();
-        SnapshotChange round = fixture.getMaintainer()
-                .summarizeRound(base, fixture.createRound(fixture.writeRows(List.of(drawRows(50, 0, DAY_COUNT)))));
+        SnapshotChange round = fixture.summarizeRound(
+                base, fixture.createRound(fixture.writeRows(List.of(drawRows(50, 0, DAY_COUNT)))));
         fixture.getMaintainer().runStep();
 
         assertThatThrownBy(() -> fixture.commitChange(base, round)).hasMessageContaining("summaries have changed");
@@ -195,8 +232,7 @@ class SummaryMaintainerTest {
         String path = files.getFirst().file().path();
         byte[] bytes = fixture.cluster.store.read(path);
         fixture.cluster.store.delete(path);
-        SnapshotChange round =
-                fixture.getMaintainer().summarizeRound(fixture.getCachedHead(), fixture.createRound(files));
+        SnapshotChange round = fixture.summarizeRound(fixture.getCachedHead(), fixture.createRound(files));
         fixture.cluster.store.write(path, bytes);
         fixture.commitChange(round);
 
