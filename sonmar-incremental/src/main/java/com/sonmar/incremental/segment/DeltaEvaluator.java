@@ -111,7 +111,7 @@ final class DeltaEvaluator {
                 positions,
                 request.policy().waitsForRows(),
                 reads);
-        addScans(input, reads, false);
+        addScans(input, request.addedTimes().isEmpty() ? reads : SegmentRead.uniteReads(reads), false);
         return miss;
     }
 

@@ -8,9 +8,13 @@ import com.sonmar.common.batch.SimdSlices;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,33 @@ record SegmentRead(
 
     SegmentRead excludeShards(BitSet shards) {
         return segment.shards().intersects(shards) ? new SegmentRead(segment, isRemoval, times, window, shards) : this;
+    }
+
+    /**
+     * Joins the reads that differ only in their disjoint times. A window whose end moves needs the newest changes both for its earlier
+     * times and for the added ones.
+     */
+    static List<SegmentRead> uniteReads(List<SegmentRead> reads) {
+        List<SegmentRead> united = new ArrayList<>(reads.size());
+        Map<Segment, Integer> indexesBySegment = new IdentityHashMap<>(reads.size());
+        for (SegmentRead read : reads) {
+            Integer index = indexesBySegment.putIfAbsent(read.segment, united.size());
+            if (index != null && read.canJoin(united.get(index))) {
+                TimeRanges times = read.times.unite(united.get(index).times);
+                united.set(
+                        index, new SegmentRead(read.segment, read.isRemoval, times, read.window, read.excludedShards));
+            } else {
+                united.add(read);
+            }
+        }
+        return united;
+    }
+
+    private boolean canJoin(SegmentRead other) {
+        return isRemoval == other.isRemoval
+                && Objects.equals(window, other.window)
+                && Objects.equals(excludedShards, other.excludedShards)
+                && times.intersect(other.times).isEmpty();
     }
 
     static SignedRows listRows(List<SegmentRead> reads, List<Integer> columns) {
