@@ -40,7 +40,8 @@ final class RollupScanner {
     boolean tryScanRollup(SegmentRead read, int candidateCount) {
         Segment segment = read.segment();
         if (candidateCount < MIN_CANDIDATE_COUNT
-                || read.window() != null
+                || !plan.products().isEmpty()
+|| read.window() != null
                 || read.excludedShards() != null
                 || !read.times().encloses(segment.minTime(), segment.maxTime())
                 || segment.columns().size() > Long.SIZE

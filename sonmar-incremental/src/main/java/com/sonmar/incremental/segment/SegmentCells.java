@@ -18,6 +18,9 @@ final class SegmentCells {
     /** A pass over one slice of a block costs about as much as aggregating this many rows. */
     private static final int ROWS_PER_PASS = SimdSlices.getLaneCount() >= 8 ? 2 : 4;
 
+    /** A sum of squares sums all slices once for each slice, whose rows it selects first at the cost of this many passes. */
+    private static final int SQUARE_PASSES_PER_SLICE = 6;
+
     /** The columns that have several intervals. A cell's number has one digit for each. */
     private final List<Column> dimensions = new ArrayList<>();
 
@@ -110,7 +113,7 @@ final class SegmentCells {
         int passesPerCell = 1;
         for (Column column : summedColumns) {
             int sliceCount = column.sliceCount;
-            passesPerCell += column.degree == 1 ? sliceCount : sliceCount * sliceCount / 3;
+            passesPerCell += column.degree == 1 ? sliceCount : sliceCount * (sliceCount + SQUARE_PASSES_PER_SLICE);
         }
         long passCount = passesPerCell;
         for (Column column : dimensions) {

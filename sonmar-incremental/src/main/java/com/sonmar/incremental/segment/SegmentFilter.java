@@ -16,6 +16,9 @@ final class SegmentFilter {
     /** Each range of values takes a pass over the slices. */
     private static final int MAX_SLICED_RANGE_COUNT = 8;
 
+    /** Each value of a product's factor takes a pass over the slices of both. */
+    private static final int MAX_FACTOR_VALUE_COUNT = 16;
+
     private final SegmentRead read;
     private final Segment segment;
     private final ArrayPool pool;
@@ -27,6 +30,9 @@ final class SegmentFilter {
 
     /** The read's times, if the time column is not packed. */
     private final @Nullable TimeRanges unpackedTimes;
+
+    /** False if the executor alone tests one of the plan's products. */
+    private boolean testsAllProducts = true;
 
     private sealed interface Test {}
 
@@ -44,6 +50,12 @@ final class SegmentFilter {
             addCondition(Transforms.mapList(
                     alternatives, predicate -> createTest(predicate, columnIndexes[predicate.getScanColumn()])));
         }
+        for (ProductPredicate product : plan.products()) {
+            int left = columnIndexes[product.leftColumn()];
+            int right = columnIndexes[product.rightColumn()];
+            // The executor of rows tests the product again, so only cells gain.
+testsAllProducts &= plan.cells().get() != null && (tryAddProduct(product, left, right) || tryAddProduct(product, right, left));
+        }
         TimeRanges times = read.findTimeFilter();
         int timeIndex = segment.layout().columns().indexOf(segment.layout().timeColumn());
         if (times != null && segment.columns().get(timeIndex).isPacked()) {
@@ -55,7 +67,7 @@ final class SegmentFilter {
 
     /** Returns whether {@link #selectBySlices} tests everything. */
     boolean isSliced() {
-        return otherConditions.isEmpty() && unpackedTimes == null;
+        return otherConditions.isEmpty() && unpackedTimes == null && testsAllProducts;
     }
 
     /** Returns those {@code candidates} of the current block that pass the tests on slices. */
@@ -91,6 +103,25 @@ final class SegmentFilter {
         return predicate.findPackedValues(segment.columns().get(columnIndex)) instanceof TimeRanges values
                 ? new PackedTest(columnIndex, values)
                 : new DecodedTest(columnIndex, predicate);
+    }
+
+    /** Adds a condition for each value of the column at {@code factorIndex}: a row has another one, or its other factor passes. */
+    private boolean tryAddProduct(ProductPredicate product, int factorIndex, int otherIndex) {
+        SegmentColumn factor = segment.columns().get(factorIndex);
+        SegmentColumn other = segment.columns().get(otherIndex);
+        LongSummary range = factor.summary();
+        if (!factor.isPacked()
+                || !other.isPacked()
+                || Math.max(range.max(), other.summary().max()) == Long.MAX_VALUE
+                || Long.compareUnsigned(range.max() - range.min(), MAX_FACTOR_VALUE_COUNT) >= 0) {
+            return false;
+        }
+        for (long value = range.min(); value <= range.max(); value++) {
+            addCondition(List.of(
+                    new PackedTest(factorIndex, TimeRanges.ALL.subtract(TimeRanges.of(value, value + 1))),
+                    new PackedTest(otherIndex, product.findPassingValues(value))));
+        }
+        return true;
     }
 
     private void addCondition(List<Test> alternatives) {

@@ -35,7 +35,7 @@ class RunScannerTest extends StoreFixture {
         List<Batch> batches = new ArrayList<>();
         RunScanner scanner = new RunScanner(
                 3,
-                new ScanPlan(List.of(), List.of(), () -> null),
+                new ScanPlan(List.of(), List.of(), List.of(), () -> null),
                 new PackedRuns(),
                 ArrayPool.createRecycling(),
                 rows -> batches.add(rows.decodeRows()));
