@@ -64,7 +64,7 @@ public final class PartialAggregator {
     private record Input(
             @Nullable Evaluator argument, @Nullable RowFilter filter, boolean canOutgrowRows) {}
 
-    /** An input's values for {@code rows}, which are null if it has no filter. {@code values} is null for {@code count(*)}. */
+    /** An input's values for {@code rows}, which are null if all pass its filter. {@code values} is null for {@code count(*)}. */
     private static final class InputValues {
         private final int @Nullable [] rows;
         private final int rowCount;
@@ -74,7 +74,7 @@ public final class PartialAggregator {
             if (input.filter() instanceof RowFilter filter) {
                 int[] selected = SharedArrays.getPool().takeInts(batch.rowCount());
                 rowCount = filter.selectRows(batch, null, batch.rowCount(), selected);
-                rows = selected;
+                rows = rowCount == batch.rowCount() ? null : selected;
             } else {
                 rowCount = batch.rowCount();
                 rows = null;

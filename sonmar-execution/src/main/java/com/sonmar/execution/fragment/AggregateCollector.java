@@ -51,10 +51,10 @@ final class AggregateCollector implements OutputCollector {
     /** Clearing and listing this many direct groups costs about as much as indexing one key. */
     private static final int MAX_SLOTS_PER_GROUP = 16;
 
-    /** Beyond the CPU cache, memory counts more. */
-    private static final int MAX_UNCACHED_SLOTS_PER_GROUP = 6;
+    /** Direct groups may take this many times the memory of the indexed ones, or else {@link #SMALL_TABLE_BYTES}. */
+    private static final int MAX_DIRECT_SIZE_FACTOR = 3;
 
-    private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
+    private static final long SMALL_TABLE_BYTES = 8 << 20;
 
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
@@ -195,8 +195,9 @@ final class AggregateCollector implements OutputCollector {
                     && groupCount > examinedGroupCount + examinedGroupCount / 4) {
                 examinedGroupCount = groupCount;
                 table = table.convertToDirectKeys(
-                        groupCount <= MAX_CACHED_GROUP_COUNT ? MAX_SLOTS_PER_GROUP : MAX_UNCACHED_SLOTS_PER_GROUP,
-                        byteCount -> memory.tryResize(byteCount, MAX_LIMIT_FRACTION));
+                        MAX_SLOTS_PER_GROUP,
+                        byteCount -> byteCount <= Math.max(SMALL_TABLE_BYTES, (1 + MAX_DIRECT_SIZE_FACTOR) * table.getSizeInBytes())
+                                && memory.tryResize(byteCount, MAX_LIMIT_FRACTION));
             }
         }
 
