@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records when each group of a {@link RetractableTable} last changed. The sequence advances when changes are read. */
 final class ChangeTracker {
-    private final long tableId = ThreadLocalRandom.current().nextLong();
+    private final long tableId;
     private int sequence;
     private boolean hasUnreadChanges;
 
@@ -27,6 +27,23 @@ final class ChangeTracker {
 
     /** An earlier cursor has missed the removal of a group that is forgotten. */
     private int minSequence;
+
+    ChangeTracker() {
+        this(new ChangeCursor(ThreadLocalRandom.current().nextLong(), 0));
+    }
+
+    /** Continues the tracker of another table with the same states, whose {@link #findCurrentCursor} was {@code start}. */
+    ChangeTracker(ChangeCursor start) {
+        tableId = start.tableId();
+        sequence = start.sequence();
+        minSequence = sequence;
+    }
+
+    /** Returns the cursor of the last read, unless a group has changed since. */
+    @Nullable
+    ChangeCursor findCurrentCursor() {
+        return hasUnreadChanges ? null : new ChangeCursor(tableId, sequence);
+    }
 
     void recordChanges(int[] groups, int count, int groupCount) {
         if (sequences.length < groupCount) {

@@ -31,6 +31,8 @@ public final class GroupTable {
     /** A smaller index fits the CPU cache. */
     private static final int MIN_DIRECT_GROUP_COUNT = 1 << 12;
 
+    private static final int SAMPLED_GROUP_COUNT = 64;
+
     /** What the index and the key column take for an integer key, at least. */
     private static final int INDEXED_KEY_BYTES = 16;
 
@@ -146,6 +148,22 @@ public final class GroupTable {
         return converted;
     }
 
+    /** Returns an empty table in the layout that suits {@code states}, whose groups are distinct. */
+    GroupTable createTableFor(Batch states) {
+        GroupTable sample = createTable(null);
+        sample.mergeStates(states.slice(0, Math.min(states.rowCount(), SAMPLED_GROUP_COUNT)));
+        KeyRange range = supportsDirectKeys() ? KeyRange.encloseKeys((LongVector) states.getColumn(0)) : null;
+        long stateBytes = sample.estimateStateBytes(states.rowCount());
+        if (range != null
+                && sample.estimateStateBytes(range.keyCount())
+                        <= stateBytes + (long) INDEXED_KEY_BYTES * states.rowCount()) {
+            return createTable(range);
+        }
+        GroupTable indexed = createTable(null);
+        indexed.setExpectedGroupCount(states.rowCount());
+        return indexed;
+    }
+
     GroupTable createTable(@Nullable KeyRange range) {
         return new GroupTable(keyTypes, aggregates, range);
     }
@@ -198,15 +216,20 @@ public final class GroupTable {
         return count == groupCount ? listed : Arrays.copyOf(listed, count);
     }
 
-    /** {@code selectedGroups} is null for all groups. Only {@code count(*)} can tell which direct groups are empty. */
+    /** {@code selectedGroups} is null for all groups. */
     private @Nullable KeyRange findKeyRange(int @Nullable [] selectedGroups) {
         return (selectedGroups == null ? groupCount : selectedGroups.length) >= MIN_DIRECT_GROUP_COUNT
-                        && keyTypes.size() == 1
-                        && keyTypes.getFirst().getRepresentation() == Representation.LONG
-                        && aggregates.contains(RetractableAggregation.COUNT_ROWS)
+                        && supportsDirectKeys()
                 ? KeyRange.encloseKeys(
                         (LongVector) (selectedGroups == null ? buildKeys() : selectKeys(selectedGroups)).getFirst())
                 : null;
+    }
+
+    /** Only {@code count(*)} can tell which direct groups are empty. */
+    private boolean supportsDirectKeys() {
+        return keyTypes.size() == 1
+                && keyTypes.getFirst().getRepresentation() == Representation.LONG
+                && aggregates.contains(RetractableAggregation.COUNT_ROWS);
     }
 
     private long estimateStateBytes(int count) {

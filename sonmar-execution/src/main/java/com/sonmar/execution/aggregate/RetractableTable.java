@@ -76,7 +76,21 @@ public final class RetractableTable {
         return true;
     }
 
+    /** Returns the cursor whose reader has the current states, if there is one. */
+    public @Nullable ChangeCursor findCurrentCursor() {
+        return changeTracker == null ? null : changeTracker.findCurrentCursor();
+    }
+
+    /** Reports later changes to the reader at {@code cursor}. This table replaces the one that had it, and has the same states. */
+    public void resumeChanges(ChangeCursor cursor) {
+        changeTracker = new ChangeTracker(cursor);
+    }
+
     public void addStates(Batch states) {
+        if (table.getGroupCount() == 0 && states.rowCount() > Batch.TARGET_ROW_COUNT) {
+            table = table.createTableFor(states);
+            examinedGroupCount = Math.max(table.getGroupCount(), states.rowCount());
+        }
         table.mergeStates(states);
         recordChanges(states, false);
     }

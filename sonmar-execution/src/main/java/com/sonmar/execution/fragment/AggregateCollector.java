@@ -196,7 +196,10 @@ final class AggregateCollector implements OutputCollector {
                 examinedGroupCount = groupCount;
                 table = table.convertToDirectKeys(
                         MAX_SLOTS_PER_GROUP,
-                        byteCount -> byteCount <= Math.max(SMALL_TABLE_BYTES, (1 + MAX_DIRECT_SIZE_FACTOR) * table.getSizeInBytes())
+                        byteCount -> byteCount
+                                        <= Math.max(
+                                                SMALL_TABLE_BYTES,
+                                                (1 + MAX_DIRECT_SIZE_FACTOR) * table.getSizeInBytes())
                                 && memory.tryResize(byteCount, MAX_LIMIT_FRACTION));
             }
         }

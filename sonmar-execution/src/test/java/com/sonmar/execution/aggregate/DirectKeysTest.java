@@ -77,6 +77,32 @@ class DirectKeysTest {
                 .doesNotContain(List.of(10L, 1L));
     }
 
+    @Test
+    void copyResumesTheChangesOfItsOriginal() {
+        RetractableAggregation aggregation =
+                new RetractableAggregation(new PartialAggregate(List.of(KEY), COUNT, null));
+        RetractableTable original = aggregation.createTable();
+        original.applyDelta(createStates(0, 10_000), List.of());
+        ChangeCursor stale =
+                original.readChanges(List.of(), _ -> {}).orElseThrow().end();
+        original.applyDelta(List.of(), createStates(0, 10));
+        assertThat(original.findCurrentCursor()).isNull();
+        ChangeCursor current =
+                original.readChanges(List.of(stale), _ -> {}).orElseThrow().end();
+
+        RetractableTable copy = aggregation.createTable();
+        copy.applyDelta(List.of(original.getStates()), List.of());
+        copy.resumeChanges(requireNonNull(original.findCurrentCursor()));
+        copy.applyDelta(createStates(20, 21), createStates(10, 11));
+
+        assertThat(toRows(List.of(copy.readChanges(List.of(current), _ -> {})
+                        .orElseThrow()
+                        .states())))
+                .containsExactly(List.of(10L, 0L), List.of(20L, 2L));
+        assertThat(copy.readChanges(List.of(stale), _ -> {}).orElseThrow().start())
+                .isNull();
+    }
+
     private static Batch createKeys(LongStream keys) {
         return Batch.of(LongVector.of(keys.toArray()));
     }

@@ -51,19 +51,19 @@ record CellPlan(List<ColumnUse> uses, List<Stage> stages, FragmentOutput output)
                 new FragmentOutput.WeightedAggregate(output.rewriteExpressions(CellPlan::shiftColumns)));
     }
 
-        /** Returns whether a cast neither rounds nor fails. */
-        static boolean isWidening(DataType source, DataType target) {
-            if (!Numerics.isExact(source.kind())) {
-                return false;
-            }
-            DataType numeric = Numerics.toNumericType(source);
-            return target.equals(DataType.NUMERIC)
-                    || (target.equals(DataType.BIGINT) && Numerics.isInteger(source.kind()))
-                    || (target.kind() == TypeKind.NUMERIC
-                            && numeric.precision() > 0
-                            && target.scale() >= numeric.scale()
-                            && target.precision() - target.scale() >= numeric.precision() - numeric.scale());
+    /** Returns whether a cast neither rounds nor fails. */
+    static boolean isWidening(DataType source, DataType target) {
+        if (!Numerics.isExact(source.kind())) {
+            return false;
         }
+        DataType numeric = Numerics.toNumericType(source);
+        return target.equals(DataType.NUMERIC)
+                || (target.equals(DataType.BIGINT) && Numerics.isInteger(source.kind()))
+                || (target.kind() == TypeKind.NUMERIC
+                        && numeric.precision() > 0
+                        && target.scale() >= numeric.scale()
+                        && target.precision() - target.scale() >= numeric.precision() - numeric.scale());
+    }
 
     private static Stage prependWeight(Stage stage) {
         return switch (stage) {

@@ -4,10 +4,10 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
-import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.incremental.time.TimeRanges;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -37,7 +37,8 @@ record ProductPredicate(int leftColumn, int rightColumn, long threshold, boolean
                 || !(findNumber(operands.getLast()) instanceof BigDecimal number)) {
             return null;
         }
-        BigDecimal bound = number.scaleByPowerOfTen(left.type().scale() + right.type().scale());
+        BigDecimal bound =
+                number.scaleByPowerOfTen(left.type().scale() + right.type().scale());
         if (bound.abs().compareTo(MAX_THRESHOLD) > 0) {
             return null;
         }
@@ -65,10 +66,10 @@ record ProductPredicate(int leftColumn, int rightColumn, long threshold, boolean
 
     /** Returns the column of longs whose exact value {@code factor} is. */
     private static Expression.@Nullable ColumnReference findColumn(Expression factor) {
-        Expression operand =
-                factor instanceof Expression.Cast cast && CellPlan.isWidening(cast.operand().type(), cast.type())
-                        ? cast.operand()
-                        : factor;
+        Expression operand = factor instanceof Expression.Cast cast
+                        && CellPlan.isWidening(cast.operand().type(), cast.type())
+                ? cast.operand()
+                : factor;
         return operand instanceof Expression.ColumnReference column
                         && Numerics.isExact(column.type().kind())
                         && column.type().getRepresentation() == Representation.LONG

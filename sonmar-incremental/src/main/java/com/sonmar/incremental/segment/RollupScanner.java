@@ -41,7 +41,7 @@ final class RollupScanner {
         Segment segment = read.segment();
         if (candidateCount < MIN_CANDIDATE_COUNT
                 || !plan.products().isEmpty()
-|| read.window() != null
+                || read.window() != null
                 || read.excludedShards() != null
                 || !read.times().encloses(segment.minTime(), segment.maxTime())
                 || segment.columns().size() > Long.SIZE

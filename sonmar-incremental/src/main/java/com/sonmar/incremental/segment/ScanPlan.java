@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param cells computed once, when a scan first has enough rows
  */
 record ScanPlan(
-        List<List<ColumnPredicate>> conjuncts, List<ProductPredicate> products, List<Stage> remainingStages, Supplier<@Nullable CellPlan> cells) {
+        List<List<ColumnPredicate>> conjuncts,
+        List<ProductPredicate> products,
+        List<Stage> remainingStages,
+        Supplier<@Nullable CellPlan> cells) {
     static ScanPlan create(Fragment fragment) {
         List<List<ColumnPredicate>> conjuncts = new ArrayList<>();
         List<ProductPredicate> products = new ArrayList<>();
@@ -27,22 +30,23 @@ record ScanPlan(
         List<Stage> cellStages = new ArrayList<>(stages);
         if (!stages.isEmpty() && stages.getFirst() instanceof Stage.Filter filter) {
             List<Expression> remaining = new ArrayList<>();
-List<Expression> remainingForCells = new ArrayList<>();
+            List<Expression> remainingForCells = new ArrayList<>();
             for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
                 if (matchAlternatives(conjunct, fragment.context()) instanceof List<ColumnPredicate> alternatives) {
                     conjuncts.add(alternatives);
                 } else if (ProductPredicate.match(conjunct) instanceof ProductPredicate product) {
-products.add(product);
-remaining.add(conjunct);
-} else {
-remaining.add(conjunct);
-remainingForCells.add(conjunct);
-}
+                    products.add(product);
+                    remaining.add(conjunct);
+                } else {
+                    remaining.add(conjunct);
+                    remainingForCells.add(conjunct);
+                }
             }
             stages.set(0, new Stage.Filter(Expressions.and(remaining), filter.outputColumns()));
-cellStages.set(0, new Stage.Filter(Expressions.and(remainingForCells), filter.outputColumns()));
+            cellStages.set(0, new Stage.Filter(Expressions.and(remainingForCells), filter.outputColumns()));
         }
-        return new ScanPlan(conjuncts, products, stages, Suppliers.memoize(() -> CellPlan.create(fragment, cellStages)));
+        return new ScanPlan(
+                conjuncts, products, stages, Suppliers.memoize(() -> CellPlan.create(fragment, cellStages)));
     }
 
     /** A disjunction on one column usually selects a few runs of a segment, whose rows the executor tests together. */

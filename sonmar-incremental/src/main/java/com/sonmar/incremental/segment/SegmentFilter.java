@@ -54,7 +54,8 @@ final class SegmentFilter {
             int left = columnIndexes[product.leftColumn()];
             int right = columnIndexes[product.rightColumn()];
             // The executor of rows tests the product again, so only cells gain.
-testsAllProducts &= plan.cells().get() != null && (tryAddProduct(product, left, right) || tryAddProduct(product, right, left));
+            testsAllProducts &= plan.cells().get() != null
+                    && (tryAddProduct(product, left, right) || tryAddProduct(product, right, left));
         }
         TimeRanges times = read.findTimeFilter();
         int timeIndex = segment.layout().columns().indexOf(segment.layout().timeColumn());

@@ -11,6 +11,7 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SharedTask;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.ViewKey;
@@ -64,6 +65,9 @@ final class IncrementalView {
     // Guarded by stateLock. A standby copy or a packed state stays encoded until it is needed.
     private volatile @Nullable RetractableTable table;
     private byte @Nullable [] encodedStates;
+
+    /** The cursor of the mirror that has the packed states, which then needs only their changes. */
+    private @Nullable ChangeCursor packedCursor;
 
     /** What a state is a function of, beside the view's key. */
     record Version(ViewPlan plan, TableCut cut) {}
@@ -249,6 +253,7 @@ final class IncrementalView {
             if (table != null) {
                 byte[] states = BatchCodec.encodeTransient(copyStates(memory));
                 encodedStates = states;
+                packedCursor = table.findCurrentCursor();
                 table = null;
                 recordStateSize(states.length);
             }
@@ -280,6 +285,9 @@ final class IncrementalView {
         if (table == null) {
             try (MemoryBudget decoding = memory.createCopyBudget()) {
                 table = createTable(version.plan, List.of(decodeStates(decoding)));
+                if (packedCursor != null) {
+                    table.resumeChanges(packedCursor);
+                }
                 encodedStates = null;
                 recordStateSize(table.getSizeInBytes());
             }
@@ -297,6 +305,7 @@ final class IncrementalView {
     void setEncodedStates(Version newVersion, byte[] states) {
         table = null;
         encodedStates = states;
+        packedCursor = null;
         publishState(newVersion, states.length);
     }
 

@@ -48,7 +48,10 @@ class ProductPredicateTest {
         return Expressions.compare(
                 operator,
                 FunctionResolver.createCall(
-                        "*", List.of(Expressions.cast(price, DataType.NUMERIC), Expressions.cast(QUANTITY, DataType.NUMERIC))),
+                        "*",
+                        List.of(
+                                Expressions.cast(price, DataType.NUMERIC),
+                                Expressions.cast(QUANTITY, DataType.NUMERIC))),
                 new Expression.Constant(new Value(DataType.NUMERIC, bound)));
     }
 }

@@ -39,9 +39,9 @@ class SegmentCellsTest extends StoreFixture {
             "SELECT channel, sum(id), count(*) FROM orders o WHERE NOT EXISTS (SELECT FROM stores s WHERE s.id = o.id AND s.id <> 5) GROUP BY 1",
             "SELECT sum(o.amount), count(*) FROM orders o LEFT JOIN stores s ON s.store = o.store",
             "SELECT sum(amount) FROM orders WHERE store IN (SELECT id FROM stores WHERE id < 3)",
-"SELECT count(*) FROM orders WHERE amount * store > 1",
-"SELECT channel, sum(amount) FROM orders WHERE store * amount BETWEEN -3.005 AND 60 GROUP BY 1",
-"SELECT store, count(*) FROM orders WHERE amount * store < 45 AND amount * store >= 0 GROUP BY 1");
+            "SELECT count(*) FROM orders WHERE amount * store > 1",
+            "SELECT channel, sum(amount) FROM orders WHERE store * amount BETWEEN -3.005 AND 60 GROUP BY 1",
+            "SELECT store, count(*) FROM orders WHERE amount * store < 45 AND amount * store >= 0 GROUP BY 1");
 
     private static final List<String> UNSUPPORTED_QUERIES = List.of(
             "SELECT count(*) FROM orders WHERE amount * id > 1",
