@@ -4,6 +4,5 @@
 - **How it showed:** A block truncated and loaded one table, and changed a default of another. A concurrent transaction kept its row in the first, as if it followed the block, and had the former default in the second.
 - **Cause:** Only the truncated tables were checked for definitions that later writes could not have used.
 - **Fix:** Every table with such a change must be unchanged since the boundary, or the block fails with `40001`.
-- **Open:** A block that drops a column and then reads another table can lack the row of a writer whose value it drops (`readAfterADroppedColumnFollowsTheWritersOfThatColumn`, expected to fail). The rule for a dropped table would cover it, but would also fail each migration that drops a column and then reads its table beside a steady writer. It was not built.
 - **Cost:** A reload beside a writer compares each table's definitions.
 - **Test:** `ConcurrentMessageTest.reloadKeepsNoRowOfAWriterThatUsedAnotherTablesFormerDefault`.

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -70,7 +71,12 @@ public final class PendingSchemaChanges {
             Author author,
             Placements placements,
             List<TableRead> changedTables,
-            @Nullable TruncateBoundary boundary) {}
+            @Nullable TruncateBoundary boundary) {
+        boolean dropsColumn() {
+            return change instanceof SchemaChange.RunCommand(SchemaCommand.Alter alter)
+                    && alter.actions().stream().anyMatch(SchemaCommand.DropColumn.class::isInstance);
+        }
+    }
 
     /** The role and the search path of the session when it ran a statement. */
     public record Author(User user, SearchPath searchPath) {}
@@ -344,16 +350,19 @@ public final class PendingSchemaChanges {
                     .filter(table -> !(findDefinition(next, table.getTableId()) instanceof TableDefinition changed)
                             || changed.truncateVersion() == CatalogDraft.UNCOMMITTED_VERSION)
                     .toList();
-            Set<Long> idsChangedBeforeRead =
-                    mapFirstChanges(steps.subList(0, stepCountAtLastRead)).keySet();
+            List<Step> stepsBeforeRead = steps.subList(0, stepCountAtLastRead);
+            Set<Long> idsChangedBeforeRead = mapFirstChanges(stepsBeforeRead).keySet();
             Set<Long> replacedIds = emptiedTables.stream()
                     .map(table -> table.entry().definition())
                     .filter(table -> isReplaced(table, next, idsChangedBeforeRead.contains(table.id())))
                     .map(TableDefinition::id)
                     .collect(Collectors.toSet());
+            List<TableRead> tablesDroppedBeforeRead = Stream.concat(
+                    emptiedTables.stream().filter(table -> !replacedIds.contains(table.getTableId()) && idsChangedBeforeRead.contains(table.getTableId())),
+                    stepsBeforeRead.stream().filter(Step::dropsColumn).flatMap(step -> step.changedTables().stream())).toList();
             return removalGuard.createConditions(
                     fresh,
-                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, idsChangedBeforeRead, writtenTableIds),
+                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, tablesDroppedBeforeRead, writtenTableIds),
                     pinnedBoundary);
         }
     }

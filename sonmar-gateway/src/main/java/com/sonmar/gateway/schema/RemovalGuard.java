@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A table that the transaction has read, and whose rows, read columns or names it removes, is unchanged since that read.
  *   <li>A table whose rows it replaces is unchanged since its first DDL on that table, or else has the {@link TruncateBoundary}.
- *   <li>A write to a table that it drops precedes the whole transaction. So if a read follows the DROP, either that table or all
- *       read tables are unchanged.
+ *   <li>A write to a table that it drops, or of which it drops a column, precedes the whole transaction. So if a read follows the DROP,
+ *       either that table or all read tables are unchanged.
  *   <li>The writes after a boundary follow the whole transaction. So if there are any, the other tables that it reads, empties or alters incompatibly and
  *       the keyed ones that it writes are unchanged since the boundary, and no such write has read a table that it changes.
  * </ul>
@@ -59,14 +59,14 @@ final class RemovalGuard {
      * @param next the catalog after it
      * @param emptiedTables those that it truncates or drops, each at the first statement that changed it
      * @param replacedIds those of them that get other rows under their names, or whose removal a read has followed
-     * @param idsChangedBeforeRead the tables that it has changed before its last read
+     * @param tablesDroppedBeforeRead the tables that it drops without a replacement, or of which it drops a column, before its last read
      * @param writtenIds the tables to which the transaction writes
      */
     record Removals(
             Catalog next,
             List<TableRead> emptiedTables,
             Set<Long> replacedIds,
-            Set<Long> idsChangedBeforeRead,
+            List<TableRead> tablesDroppedBeforeRead,
             Set<Long> writtenIds) {}
 
     /** A boundary whose log entries {@code pin} retains. */
@@ -144,10 +144,7 @@ final class RemovalGuard {
                 guarded.add(read);
             }
         }
-        List<TableRead> droppedBeforeRead = removals.emptiedTables().stream()
-                .filter(table -> !removals.replacedIds().contains(table.getTableId())
-                        && removals.idsChangedBeforeRead().contains(table.getTableId()))
-                .toList();
+        List<TableRead> droppedBeforeRead = removals.tablesDroppedBeforeRead();
         guarded.addAll(
                 !areUnchanged(droppedBeforeRead, fresh) && areUnchanged(readsByTableId.values(), fresh)
                         ? readsByTableId.values()

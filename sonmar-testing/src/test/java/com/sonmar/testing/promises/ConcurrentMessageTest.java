@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
@@ -137,16 +136,15 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         assertRows("target", "2:20 9:90");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "only a dropped table orders its writers before the block",
-            withExceptions = AssertionError.class)
-    void readAfterADroppedColumnFollowsTheWritersOfThatColumn() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE source", "TABLE target", "CREATE TABLE second_copy AS TABLE source"})
+    void readAfterADroppedColumnFollowsTheWritersOfThatColumn(String read) throws SQLException {
         createAppendOnlyTables();
-        first.execute("BEGIN; ALTER TABLE target DROP COLUMN n; TABLE source");
+        first.execute("BEGIN; ALTER TABLE target DROP COLUMN n;" + read);
         second.execute(LIVE_INSERT + "; INSERT INTO source VALUES (2, 20)");
 
         first.assertFails("40001", "COMMIT");
+        assertRows("target", "2:20 9:90");
     }
 
     /** Each reply and the final rows are those of the serial order: write, block, later write. */
@@ -383,6 +381,8 @@ class ConcurrentMessageTest extends TwoSessionFixture {
             strings = {
                 "TRUNCATE target",
                 "TABLE source; TRUNCATE target",
+                "ALTER TABLE target DROP COLUMN n; TABLE source",
+                "ALTER TABLE target ADD m int; SELECT id FROM target; ALTER TABLE target DROP COLUMN n",
                 "TRUNCATE target; INSERT INTO source VALUES (1, 10)",
                 "DROP TABLE target; CREATE TABLE target (id int)",
                 "DROP TABLE target; CREATE TABLE first_copy AS TABLE source",
