@@ -22,8 +22,16 @@ A replay compares the deleted version as well as the row. Otherwise "no row, the
 
 ## An update of a key without a row
 
-It changes nothing. Inserting the named columns would revive a deleted key as a fragment, and could violate `NOT NULL` after a Kafka record has passed validation. Neither choice makes
+It writes nothing. Inserting the named columns would revive a deleted key as a fragment, and could violate `NOT NULL` after a Kafka record has passed validation. Neither choice makes
 partial changes independent of their order; that needs a version for each column.
+
+## Updates out of order
+
+| Option | Result |
+| --- | --- |
+| Skip them | The first design. It [lost acknowledged values](bugs/unordered-partial-update-is-skipped.md). |
+| A version for each column, and a hidden table of early updates | Not built. Every write would read that state, also on a table that never gets a partial update, and the early values would have to follow `ALTER TABLE` and erasure. |
+| Sort each write, and refuse the updates whose values would be lost | **Chosen.** It needs no read and no stored state beyond those of an update. It cannot detect a whole row that arrives after a later partial update. |
 
 ## Open
 

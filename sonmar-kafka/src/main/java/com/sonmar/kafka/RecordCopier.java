@@ -183,22 +183,18 @@ final class RecordCopier implements AutoCloseable {
                 reader.truncateBatch(records, acceptedCount);
                 continue;
             }
-            TaskProgress next = advanceProgress(records)
+            TaskProgress.Builder advanced = advanceProgress(records)
                     .setUnreadSince(guard.getUnreadSinceMillis())
                     .setMinRetention(guard.getRetentionMillis())
                     .setSnapshots(selection.snapshots())
                     .setColumns(selection.columns().history())
-                    .addCounts(records.size(), batch.getRejectedCount() - remainder.countedRejectionCount())
-                    .buildProgress();
-            waitForCommit();
+                    .addCounts(records.size(), batch.getRejectedCount() - remainder.countedRejectionCount());
+            waitForCommit(advanced);
+            TaskProgress next = advanced.buildProgress();
+            BatchCommit commit = new BatchCommit(remainder.records(), layout, options, toJson);
             lastCommit = commitThread.submit(() -> {
                 try (memory) {
-                    register.commitRows(
-                            memory.beginTransaction(),
-                            next,
-                            List.of(
-                                    new WriteCommand.Rows(layout.table(), batch.rows()),
-                                    new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));
+                    commit.commitBatch(batch, next, register, memory);
                 }
             });
             progress = next;
@@ -219,7 +215,7 @@ final class RecordCopier implements AutoCloseable {
     private void commitIdleProgress() {
         TaskProgress.Builder next =
                 advanceProgress(List.of()).setSnapshots(debezium.endIdleSnapshot(progress.snapshots()));
-        waitForCommit();
+        waitForCommit(next);
         if (reader.getLag() == null && !reader.getEnds().isStale()) {
             return;
         }
@@ -269,8 +265,17 @@ final class RecordCopier implements AutoCloseable {
         register.commitProgress(progress);
     }
 
+    /** Adds the commit's own rejections also to {@code next}, which derives from {@link #progress}. */
+    private void waitForCommit(TaskProgress.Builder next) {
+        long knownRejectedCount = progress.rejectedCount();
+        waitForCommit();
+        next.addCounts(0, progress.rejectedCount() - knownRejectedCount);
+    }
+
+    /** The commit may have rejected further records. */
     private void waitForCommit() {
         Futures.getResult(lastCommit);
+        progress = register.findProgress().orElseThrow();
     }
 
     /** The cut shows all DDL that was acknowledged before the fetched records were produced. */

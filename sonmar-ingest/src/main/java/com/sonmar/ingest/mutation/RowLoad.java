@@ -1,5 +1,13 @@
 package com.sonmar.ingest.mutation;
 
+import com.sonmar.ingest.UnorderedUpdateException;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.common.type.Value;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -31,7 +39,13 @@ public final class RowLoad implements KeyedStatement {
 
     private final Map<RowKey, List<GivenRow>> rowsByKey = new LinkedHashMap<>();
 
-    private record GivenRow(InputRows input, int row) {
+    /** -1 if the table has none. */
+    private final int versionColumn;
+
+    private int givenRowCount;
+
+    /** @param index the position among all given rows */
+    private record GivenRow(InputRows input, int row, int index) {
         KeyChange toChange() {
             return new KeyChange(input.rows(), row, input.isDelete(row));
         }
@@ -48,6 +62,11 @@ public final class RowLoad implements KeyedStatement {
             return base.toReference();
         }
 
+        @Nullable Object getObject(int column) {
+            RowReference value = findValue(column);
+            return value.batch().getColumn(column).getObject(value.row());
+        }
+
         long getSizeInBytes() {
             return base.toReference().getSizeInBytes()
                     + updates.stream()
@@ -60,6 +79,7 @@ public final class RowLoad implements KeyedStatement {
         this.table = table;
         this.source = source;
         this.memory = memory;
+        versionColumn = table.findVersionColumn().orElse(-1);
     }
 
     /** Adds validated rows, which follow the earlier ones. */
@@ -68,7 +88,7 @@ public final class RowLoad implements KeyedStatement {
         for (int row = 0; row < input.rows().rowCount(); row++) {
             rowsByKey
                     .computeIfAbsent(RowKey.of(table, input.rows(), row), _ -> new ArrayList<>(1))
-                    .add(new GivenRow(input, row));
+                    .add(new GivenRow(input, row, givenRowCount++));
         }
     }
 
@@ -78,6 +98,7 @@ public final class RowLoad implements KeyedStatement {
             RowValidator validator = new RowValidator(table);
             cut.runPlan(source, batch -> addRows(validator.validate(new InputRows(batch, null))));
         }
+        List<GivenRow> refusedUpdates = new ArrayList<>();
         for (List<RowKey> keys : Iterables.partition(rowsByKey.keySet(), StoredRowReader.MAX_KEYS_PER_READ)) {
             Map<RowKey, Long> versions = table.isVersioned() ? KeyVersions.readVersions(cut, buffered, keys) : Map.of();
             List<RowKey> readKeys = keys.stream()
@@ -89,29 +110,21 @@ public final class RowLoad implements KeyedStatement {
                             readKeys,
                             false,
                             memory,
-                            (batchKeys, rows) -> evaluateKeys(
-                                    cut,
+                            (batchKeys, rows) -> foldKeys(
                                     batchKeys,
                                     new VersionedInput(
                                             key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
                                             versions),
-                                    output));
+                                    output, refusedUpdates));
         }
+        checkNoneRefused(refusedUpdates);
     }
 
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
-        SizePartitioner<NetChange> changes = new SizePartitioner<>(
-                SizePartitioner.MAX_BATCH_BYTES,
-                NetChange::getSizeInBytes,
-                batch -> output.accept(gatherChanges(batch)));
-        int versionColumn = table.findVersionColumn().orElse(-1);
-        for (RowKey key : keys) {
-            if (foldRows(key, input, versionColumn) instanceof NetChange change) {
-                changes.addElement(change);
-            }
-        }
-        changes.flushElements();
+        List<GivenRow> refusedUpdates = new ArrayList<>();
+        foldKeys(keys, input, output, refusedUpdates);
+        checkNoneRefused(refusedUpdates);
     }
 
     @Override
@@ -144,30 +157,94 @@ public final class RowLoad implements KeyedStatement {
                 .anyMatch(given -> given.input.findUpdatedColumns(given.row) != null);
     }
 
-    /** Applies the key's rows in order. An update of a key without a row changes nothing. Returns null if no row has an effect. */
-    private @Nullable NetChange foldRows(RowKey key, InputLookup input, int versionColumn) {
+    /** Adds the updates that it must refuse to {@code refusedUpdates}. */
+    private void foldKeys(List<RowKey> keys, InputLookup input, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
+        SizePartitioner<NetChange> changes = new SizePartitioner<>(
+                SizePartitioner.MAX_BATCH_BYTES,
+                NetChange::getSizeInBytes,
+                batch -> output.accept(gatherChanges(batch)));
+        for (RowKey key : keys) {
+            if (foldRows(key, input, refusedUpdates) instanceof NetChange change) {
+                changes.addElement(change);
+            }
+        }
+        changes.flushElements();
+    }
+
+    /** Applies the key's rows in the order of their versions, and then of the input. Returns null if no row has an effect. */
+    private @Nullable NetChange foldRows(RowKey key, InputLookup input, List<GivenRow> refusedUpdates) {
+        List<GivenRow> rows = requireNonNull(rowsByKey.get(key));
+        if (versionColumn >= 0 && rows.size() > 1) {
+            rows.sort(Comparator.comparingLong(this::getVersion));
+        }
         Long currentVersion = input.findVersion(key);
         NetChange change = null;
-        for (GivenRow given : requireNonNull(rowsByKey.get(key))) {
-            Long version = versionColumn < 0
-                    ? null
-                    : (Long) given.input.rows().getColumn(versionColumn).getObject(given.row);
-            if (version != null && currentVersion != null && version < currentVersion) {
-                continue;
-            }
+        List<GivenRow> skippedUpdates = new ArrayList<>();
+        for (GivenRow given : rows) {
+            Long version = versionColumn < 0 ? null : getVersion(given);
+            int order = version == null || currentVersion == null ? 1 : version.compareTo(currentVersion);
             if (given.input.findUpdatedColumns(given.row) == null) {
-                change = new NetChange(given.toChange(), new ArrayList<>());
-            } else if (change == null && input.apply(key) instanceof RowReference stored) {
-                change = new NetChange(
-                        new KeyChange(stored.batch(), stored.row(), false), new ArrayList<>(List.of(given)));
-            } else if (change != null && !change.base.isDelete()) {
-                change.updates.add(given);
-            } else {
+                if (order >= 0) {
+                    change = new NetChange(given.toChange(), new ArrayList<>());
+                    currentVersion = version;
+                    skippedUpdates.clear();
+                }
                 continue;
             }
-            currentVersion = version;
+            NetChange target = change == null ? findStoredRow(key, input) : change;
+            boolean hasRow = target != null && !target.base.isDelete();
+            if (hasRow && order >= 0) {
+                change = requireNonNull(target);
+                change.updates.add(given);
+                currentVersion = version;
+            } else if (version != null && (hasRow || order > 0)) {
+                // Otherwise a delete supersedes the update, or the table has only the order of arrival.
+                skippedUpdates.add(given);
+            }
+        }
+        if (!skippedUpdates.isEmpty() && !hasValuesOf(change == null ? findStoredRow(key, input) : change, skippedUpdates)) {
+            refusedUpdates.addAll(skippedUpdates);
         }
         return change;
+    }
+
+    private long getVersion(GivenRow given) {
+        return requireNonNull((Long) given.input.rows().getColumn(versionColumn).getObject(given.row));
+    }
+
+    private static @Nullable NetChange findStoredRow(RowKey key, InputLookup input) {
+        return input.apply(key) instanceof RowReference stored
+                ? new NetChange(new KeyChange(stored.batch(), stored.row(), false), new ArrayList<>())
+                : null;
+    }
+
+    /** Returns whether {@code result} is a row that {@code skippedUpdates}, before its own updates, would not have changed. */
+    private boolean hasValuesOf(@Nullable NetChange result, List<GivenRow> skippedUpdates) {
+        if (result == null || result.base.isDelete()) {
+            return false;
+        }
+        NetChange complete = new NetChange(result.base, Stream.concat(skippedUpdates.stream(), result.updates.stream()).toList());
+        return IntStream.range(0, table.columns().size())
+                .allMatch(column -> column == versionColumn || Objects.equals(complete.getObject(column), result.getObject(column)));
+    }
+
+    /** A row has one version for all its columns, so nothing tells whether a later change has replaced the values of a late update. */
+    private void checkNoneRefused(List<GivenRow> refusedUpdates) {
+        if (refusedUpdates.isEmpty()) {
+            return;
+        }
+        GivenRow first = Collections.min(refusedUpdates, Comparator.comparingInt(GivenRow::index));
+        BitSet rowIndexes = new BitSet();
+        refusedUpdates.forEach(update -> rowIndexes.set(update.index));
+        throw new UnorderedUpdateException(
+                "row %d, column \"%s\", value \"%s\": key (%s) of table \"%s\" has a later version or no row; send the partial updates of a key in order, or send whole rows"
+                        .formatted(
+                                first.index + 1,
+                                table.columns().get(versionColumn).name(),
+                                new TextFormat("UTC").format(new Value(table.getColumnType(versionColumn), getVersion(first))),
+                                RowKey.of(table, first.input.rows(), first.row).formatValues(table),
+                                table.name()),
+                rowIndexes);
     }
 
     private InputRows gatherChanges(List<NetChange> changes) {

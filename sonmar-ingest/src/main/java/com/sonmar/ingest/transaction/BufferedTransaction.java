@@ -1,5 +1,6 @@
 package com.sonmar.ingest.transaction;
 
+import com.sonmar.ingest.UnorderedUpdateException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -330,9 +331,14 @@ final class BufferedTransaction implements WriteTransaction {
     /** A retry reports the recorded row count, since its own rows may have become stale. */
     private StatementHistory.Write addRowLoad(RowLoad load, WriteDigest digest, CutEvaluator cut) {
         history.lookUpKeys(cut::getCut);
-        OptionalLong recordedCount = history.findRecordedRowCount(stepCount, digest);
-        long rowCount = buffer.addRowLoad(stepCount, load, cut).getRowCount();
-        return createWrite(recordedCount.orElse(rowCount), digest, false);
+        long rowCount;
+        try {
+            rowCount = buffer.addRowLoad(stepCount, load, cut).getRowCount();
+        } catch (UnorderedUpdateException e) {
+            history.lookUpAllKeys();
+            rowCount = history.findRecordedRowCount(stepCount, digest).orElseThrow(() -> e);
+        }
+        return createWrite(history.findRecordedRowCount(stepCount, digest).orElse(rowCount), digest, false);
     }
 
     /** A retry has the same row count, so only a failure needs a lookup of the key. */

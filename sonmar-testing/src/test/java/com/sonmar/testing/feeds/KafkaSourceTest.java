@@ -218,6 +218,23 @@ class KafkaSourceTest extends KafkaFixture {
         assertThat(queryText("SELECT * FROM versioned")).isEqualTo("1 3 a B");
         assertThat(queryText("SELECT kafka_offset, sqlstate FROM versioned_errors ORDER BY 1"))
                 .isEqualTo("4 22P02; 5 23502");
+
+        broker.sendValues(
+                "versioned",
+                0,
+                "invalid",
+                "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"a\": \"late\"}",
+                "{\"id\": 3, \"v\": 1, \"a\": \"a\", \"b\": \"b\"}",
+                "{\"_op\": \"update\", \"id\": 4, \"v\": 2, \"a\": \"early\"}");
+        waitForRecords("versioned", 11);
+        broker.sendValues("versioned", 0, "{\"_op\": \"update\", \"id\": 3, \"v\": 2, \"b\": \"B\"}");
+        waitForRecords("versioned", 12);
+
+        assertThat(queryText("SELECT * FROM versioned ORDER BY 1")).isEqualTo("1 3 a B; 3 2 a B");
+        assertThat(queryText("SELECT kafka_offset FROM versioned_errors WHERE sqlstate = '23000' ORDER BY 1"))
+                .isEqualTo("8; 10");
+        assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'versioned'"))
+                .isEqualTo("5");
     }
 
     /** Every second column refuses the values. */

@@ -1,5 +1,6 @@
 package com.sonmar.testing.promises;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -213,14 +214,62 @@ class VersionColumnTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a row has one version for all its columns", withExceptions = AssertionError.class)
-    void partialUpdatesOfDifferentColumnsApplyInAnyOrder() throws SQLException {
-        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
-
-        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
-        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"a\": \"A\"}");
+    void partialUpdatesOfOneRequestApplyInAnyOrder() throws SQLException {
+        assertThat(postEvents("t", JSON, """
+                {"_op": "update", "id": 1, "v": 3, "b": "B"}
+                {"_op": "update", "id": 1, "v": 2, "a": "A", "b": "earlier"}
+                {"id": 1, "v": 1, "a": "a", "b": "b"}""")).startsWith("200");
 
         assertRows("t", "1:3:A:B");
+    }
+
+    /** Key 1 has a later version, key 2 has no row yet, and key 3 may get another row before version 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void partialUpdateOutOfOrderIsRefused(int id) throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b'), (3, 0, 'a', 'b'); DELETE FROM t WHERE id = 3");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
+
+        assertThat(postEvents("t", JSON, """
+                {"id": 9, "v": 1}
+                {"_op": "update", "id": %d, "v": 2, "a": "A"}""".formatted(id)))
+                .startsWith("400")
+                .contains("23000", "row 2", "key (id = " + id + ")");
+        assertRows("t", "1:3:a:B");
+    }
+
+    @Test
+    void concurrentPartialUpdatesAreAppliedOrRefused() throws SQLException {
+        first.execute("INSERT INTO t SELECT id, 1, 'a', 'b' FROM generate_series(1, 20) id");
+        for (int id = 1; id <= 20; id++) {
+            String update = "{\"_op\": \"update\", \"id\": " + id + ", %s}";
+            List<String> replies = TaskGroup.mapConcurrently(
+                    List.of("\"v\": 3, \"b\": \"B\"", "\"v\": 2, \"a\": \"A\""), 2, fields -> postEvents("t", JSON, update.formatted(fields)));
+
+            assertRows("(SELECT a, b FROM t WHERE id = " + id + ") t", replies.getLast().contains("23000") ? "a:B" : "A:B");
+        }
+    }
+
+    @Test
+    void retryOfAnOvertakenUpdateIsADuplicate() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+        String update = "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"a\": \"A\"}";
+        postEvents("t", JSON, update, "overtaken");
+        first.execute("UPDATE t SET v = 3, a = 'later'");
+
+        assertThat(postEvents("t", JSON, update, "overtaken")).isEqualTo("200 {\"rows\":1,\"duplicate\":true}");
+        assertRows("t", "1:3:later:b");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a row does not record that its version is that of a partial update", withExceptions = AssertionError.class)
+    void wholeRowAfterALaterPartialUpdateIsAppliedOrRefused() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
+
+        String reply = postEvents("t", JSON, "{\"id\": 1, \"v\": 2, \"a\": \"A\", \"b\": \"b\"}");
+
+        assertRows("t", reply.startsWith("200") ? "1:3:A:B" : "1:3:a:B");
     }
 
     @Test
@@ -312,14 +361,20 @@ class VersionColumnTest extends TwoSessionFixture {
         assertRows("(SELECT count(b), count(a) FROM plain) t", "20000:1");
     }
 
+    /** The row has the value of key 1, and a later update, a row or a delete replaces the others. */
     @Test
-    void updateOfAnEarlierVersionIsSkipped() throws SQLException {
-        first.execute("INSERT INTO t VALUES (1, 3, 'a', 'b')");
+    void updateOfAnEarlierVersionIsSkippedIfNoValueIsLost() throws SQLException {
+        first.execute("INSERT INTO t SELECT id, 3, 'a', 'b' FROM generate_series(1, 4) id; DELETE FROM t WHERE id = 4");
 
-        postEvents("t", JSON, """
-                {"_op": "update", "id": 1, "v": 2, "a": "stale"}
-                {"_op": "update", "id": 1, "v": 4, "b": "B"}""");
-        assertRows("t", "1:4:a:B");
+        assertThat(postEvents("t", JSON, """
+                {"_op": "update", "id": 1, "v": 1, "a": "stale"}
+                {"_op": "update", "id": 1, "v": 2, "a": "a"}
+                {"_op": "update", "id": 2, "v": 2, "b": "stale"}
+                {"_op": "update", "id": 2, "v": 4, "b": "B"}
+                {"_op": "update", "id": 3, "v": 2, "a": "stale"}
+                {"id": 3, "v": 4, "a": "A", "b": "B"}
+                {"_op": "update", "id": 4, "v": 3, "a": "stale"}""")).isEqualTo("200 {\"rows\":2}");
+        assertRows("t", "1:3:a:b 2:4:a:B 3:4:A:B");
     }
 
     @Test
@@ -368,14 +423,20 @@ class VersionColumnTest extends TwoSessionFixture {
 
     /** Returns the status and the body of the reply. */
     private static String postEvents(String table, String contentType, String body) {
-        HttpRequest request = HttpRequest.newBuilder(
+        return postEvents(table, contentType, body, null);
+    }
+
+    private static String postEvents(String table, String contentType, String body, @Nullable String idempotencyKey) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
                         URI.create("http://" + database.httpAddress + "/v1/tables/" + table + "/events"))
                 .header("Content-Type", contentType)
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build();
+                .POST(HttpRequest.BodyPublishers.ofString(body));
+        if (idempotencyKey != null) {
+            request.header("Idempotency-Key", idempotencyKey);
+        }
         try (HttpClient client = HttpClient.newHttpClient()) {
             HttpResponse<String> response =
-                    Futures.getResult(client.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
+                    Futures.getResult(client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()));
             return response.statusCode() + " " + response.body().strip();
         }
     }

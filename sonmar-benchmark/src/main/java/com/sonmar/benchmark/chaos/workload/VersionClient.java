@@ -42,7 +42,7 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
                         .mapToObj(version -> version == deleteVersion
                                 ? "\"_op\": \"delete\", \"version\": " + version
                                 : "\"version\": %1$d, \"a\": %1$d, \"b\": %1$d".formatted(version))
-                        .toList());
+                        .toList(), false);
         checkRow(random, id, deleteVersion == 3 ? "" : "3,3,3");
         sendConcurrently(
                 random,
@@ -50,11 +50,11 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
                 List.of(
                         "\"_op\": \"update\", \"version\": 4, \"a\": 40",
                         "\"_op\": \"update\", \"version\": 4, \"b\": 41",
-                        "\"version\": 2, \"a\": 0, \"b\": 0"));
+                        "\"version\": 2, \"a\": 0, \"b\": 0"), deleteVersion == 3);
         checkRow(random, id, deleteVersion == 3 ? "" : "4,40,41");
     }
 
-    private void sendConcurrently(Random random, String id, List<String> changes) throws SQLException {
+    private void sendConcurrently(Random random, String id, List<String> changes, boolean isDeleted) throws SQLException {
         Map<String, Random> randomsByChange = Maps.toMap(changes, _ -> new Random(random.nextLong()));
         List<Optional<SQLException>> failures = TaskGroup.mapConcurrently(changes, changes.size(), change -> {
             String body = "{\"id\": \"%s\", %s}".formatted(id, change);
@@ -63,7 +63,7 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
                 gateways.sendWithRetries(
                         requireNonNull(randomsByChange.get(change)),
                         RETRY_TIMEOUT,
-                        gateway -> gateway.postEvents(TABLE, body, key));
+                        gateway -> sendChange(gateway, body, key, isDeleted));
                 return Optional.empty();
             } catch (SQLException e) {
                 return Optional.of(e);
@@ -73,6 +73,18 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
             if (failure.isPresent()) {
                 throw failure.get();
             }
+        }
+    }
+
+    /** Returns the row count. The update of a deleted key is refused, which is its final outcome. */
+    private static long sendChange(Gateway gateway, String body, String key, boolean isDeleted) throws SQLException {
+        try {
+            return gateway.postEvents(TABLE, body, key);
+        } catch (SQLException e) {
+            if (isDeleted && body.contains("\"update\"") && String.valueOf(e.getMessage()).contains("a later version or no row")) {
+                return 0;
+            }
+            throw e;
         }
     }
 

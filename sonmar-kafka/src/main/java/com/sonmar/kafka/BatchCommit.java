@@ -1,0 +1,48 @@
+package com.sonmar.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.ingest.LogWriteService;
+import com.sonmar.ingest.UnorderedUpdateException;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.kafka.client.SourceOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Commits the decoded {@code records}. Only the write finds the updates that are out of order, so it moves those to the error table. */
+record BatchCommit(
+        List<ConsumerRecord<byte[], byte[]>> records,
+        BatchLayout layout,
+        SourceOptions options,
+        UnaryOperator<byte[]> toJson) {
+    /** @param next the progress after {@code decoded}, with its rejections */
+    void commitBatch(DecodedBatch decoded, TaskProgress next, ProgressRegister register, LogWriteService.MemoryReservation memory) {
+        Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals = new HashMap<>();
+        DecodedBatch batch = decoded;
+        while (true) {
+            try {
+                register.commitRows(
+                        memory.beginTransaction(),
+                        next.toBuilder().addCounts(0, refusals.size()).buildProgress(),
+                        List.of(
+                                new WriteCommand.Rows(layout.table(), batch.rows()),
+                                new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));
+                return;
+            } catch (UnorderedUpdateException e) {
+                SonmarException reason = e.getState().toException("the key of this partial update has a later version or no row");
+                // Only a Debezium source has records without a row, and its table has no version column.
+                List<ConsumerRecord<byte[], byte[]>> accepted = listAcceptedRecords(batch);
+                e.getRowIndexes().stream().forEach(index -> refusals.put(accepted.get(index), reason));
+                batch = requireNonNull(DecodedBatch.tryDecodeRecords(records, layout, options, toJson, refusals));
+            }
+        }
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> listAcceptedRecords(DecodedBatch batch) {
+        return records.stream().filter(record -> !batch.rejections().containsKey(record)).toList();
+    }
+}
