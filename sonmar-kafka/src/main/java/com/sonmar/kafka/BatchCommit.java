@@ -20,7 +20,11 @@ record BatchCommit(
         SourceOptions options,
         UnaryOperator<byte[]> toJson) {
     /** @param next the progress after {@code decoded}, with its rejections */
-    void commitBatch(DecodedBatch decoded, TaskProgress next, ProgressRegister register, LogWriteService.MemoryReservation memory) {
+    void commitBatch(
+            DecodedBatch decoded,
+            TaskProgress next,
+            ProgressRegister register,
+            LogWriteService.MemoryReservation memory) {
         Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals = new HashMap<>();
         DecodedBatch batch = decoded;
         while (true) {
@@ -33,7 +37,8 @@ record BatchCommit(
                                 new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));
                 return;
             } catch (UnorderedUpdateException e) {
-                SonmarException reason = e.getState().toException("the key of this partial update has a later version or no row");
+                SonmarException reason =
+                        e.getState().toException("the key of this partial update has a later version or no row");
                 // Only a Debezium source has records without a row, and its table has no version column.
                 List<ConsumerRecord<byte[], byte[]>> accepted = listAcceptedRecords(batch);
                 e.getRowIndexes().stream().forEach(index -> refusals.put(accepted.get(index), reason));
@@ -43,6 +48,8 @@ record BatchCommit(
     }
 
     private List<ConsumerRecord<byte[], byte[]>> listAcceptedRecords(DecodedBatch batch) {
-        return records.stream().filter(record -> !batch.rejections().containsKey(record)).toList();
+        return records.stream()
+                .filter(record -> !batch.rejections().containsKey(record))
+                .toList();
     }
 }

@@ -18,7 +18,8 @@ public final class Policies {
         RecordingLookup lookup = new RecordingLookup(tables);
         String tableName = tables.splitName(table.name()).name();
         Map<Integer, String> columnNames = table.columns().stream().collect(Collectors.toMap(Column::id, Column::name));
-        checkCondition(table, new RowPolicy.Condition(sql, tableName, columnNames, Map.of(), timeZone), lookup);
+        StatementBinder.checkNewPolicy(
+                table, new RowPolicy.Condition(sql, tableName, columnNames, Map.of(), timeZone), lookup);
         return new RowPolicy.Condition(sql, tableName, columnNames, lookup.getSources(), timeZone);
     }
 

@@ -72,6 +72,12 @@ final class RecordingLookup implements TableLookup {
     }
 
     @Override
+    public List<String> listStoredNames(String name) {
+        return recordRequest(tables -> Optional.of(tables.listStoredNames(name)))
+                .orElseThrow();
+    }
+
+    @Override
     public Map<Integer, ColumnDefault> getColumnDefaults(long tableId) {
         return recordRequest(tables -> Optional.of(tables.getColumnDefaults(tableId)))
                 .orElseThrow();

@@ -21,6 +21,7 @@ import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.binder.ExpressionDefinitions;
 import com.sonmar.sql.binder.ViewDefinition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +60,14 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** Returns null for a system table. pg_dump removes the last character, which is a semicolon. */
     @Nullable
     String formatViewDefinition(CatalogRelation relation) {
-        return relation.view() == null ? null : ViewDefinition.formatQuery(relation.view(), createLookup()) + ";";
+        if (relation.view() == null) {
+            return null;
+        }
+        // With an empty search_path, pg_dump asks for definitions that depend on no session.
+        return (context.getSearchPath().schemaNames().stream().allMatch(String::isEmpty)
+                        ? ViewDefinition.formatDumpedQuery(relation.view(), createLookup())
+                        : ViewDefinition.formatQuery(relation.view(), createLookup()))
+                + ";";
     }
 
     String formatCondition(CatalogRelation table, RowPolicy policy) {
@@ -76,6 +84,23 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
         return new Roles(context.getCatalog()).listRoles().stream();
     }
 
+    /** A row of {@code pg_attrdef}. */
+    record CatalogDefault(long oid, CatalogRelation table, Column column, ColumnDefault value) {}
+
+    List<CatalogDefault> listDefaults() {
+        List<CatalogDefault> defaults = new ArrayList<>();
+        for (CatalogRelation table : streamTables().toList()) {
+            Map<Integer, ColumnDefault> valuesByColumnId =
+                    context.getCatalog().getColumnDefaults(table.access().relationId());
+            for (Column column : table.columns()) {
+                if (valuesByColumnId.get(column.id()) instanceof ColumnDefault value) {
+                    defaults.add(new CatalogDefault(defaults.size() + 1, table, column, value));
+                }
+            }
+        }
+        return defaults;
+    }
+
     /** Returns the text of a column's default. */
     @Nullable
     String findDefault(CatalogRelation relation, Column column) {
@@ -83,7 +108,7 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
                                 .getColumnDefaults(relation.access().relationId())
                                 .get(column.id())
                         instanceof ColumnDefault value
-                ? ExpressionDefinitions.formatDefault(column, value)
+                ? ExpressionDefinitions.formatDefault(column, value, createLookup())
                 : null;
     }
 

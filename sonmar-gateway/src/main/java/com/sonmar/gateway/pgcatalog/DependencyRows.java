@@ -47,7 +47,18 @@ final class DependencyRows {
                                 .distinct()
                                 .sorted()
                                 .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))),
-                streamStoredViews(snapshot).flatMap(view -> listKeyDependencies(snapshot, view)));
+                streamStoredViews(snapshot).flatMap(view -> listKeyDependencies(snapshot, view)),
+                snapshot.listDefaults().stream().flatMap(DependencyRows::listDefaultDependencies));
+    }
+
+    private static Stream<CatalogRow> listDefaultDependencies(CatalogSnapshot.CatalogDefault entry) {
+        return entry.value().sources().values().stream()
+                .map(source -> ObjectIds.forRelation(source.relationId()))
+                .filter(sourceOid -> sourceOid != entry.table().oid())
+                .distinct()
+                .sorted()
+                .map(sourceOid ->
+                        createDependency(ObjectIds.PG_ATTRDEF, entry.oid(), ObjectIds.PG_CLASS, sourceOid, "n"));
     }
 
     /** From these, pg_dump defines a view after the primary keys that its GROUP BY needs. */

@@ -19,6 +19,7 @@ final class ObjectIds {
     static final long DEFAULT_COLLATION = 100;
     static final long DEFAULT_TABLESPACE = 1663;
     static final long PG_CLASS = 1259;
+    static final long PG_ATTRDEF = 2604;
     static final long PG_CONSTRAINT = 2606;
     static final long PG_NAMESPACE = 2615;
     static final long PG_REWRITE = 2618;
@@ -30,27 +31,18 @@ final class ObjectIds {
     static final Map<String, Long> SCHEMAS =
             ImmutableMap.of("pg_catalog", 11L, "public", 2200L, "information_schema", 11_998L, "sonmar", 11_999L);
 
-    private static final Map<String, Long> CATALOGS = Map.of(
-            "pg_type",
-            1247L,
-            "pg_attribute",
-            1249L,
-            "pg_proc",
-            1255L,
-            "pg_class",
-            PG_CLASS,
-            "pg_database",
-            1262L,
-            "pg_constraint",
-            PG_CONSTRAINT,
-            "pg_index",
-            2610L,
-            "pg_namespace",
-            PG_NAMESPACE,
-            "pg_rewrite",
-            PG_REWRITE,
-            "pg_extension",
-            PG_EXTENSION);
+    private static final Map<String, Long> CATALOGS = Map.ofEntries(
+            Map.entry("pg_type", 1247L),
+            Map.entry("pg_attribute", 1249L),
+            Map.entry("pg_proc", 1255L),
+            Map.entry("pg_class", PG_CLASS),
+            Map.entry("pg_database", 1262L),
+            Map.entry("pg_attrdef", PG_ATTRDEF),
+            Map.entry("pg_constraint", PG_CONSTRAINT),
+            Map.entry("pg_index", 2610L),
+            Map.entry("pg_namespace", PG_NAMESPACE),
+            Map.entry("pg_rewrite", PG_REWRITE),
+            Map.entry("pg_extension", PG_EXTENSION));
     private static final long FIRST_SYSTEM_TABLE = 12_000;
     private static final long FIRST_USER_OBJECT = 16_384;
 

@@ -103,14 +103,12 @@ final class RelationRows {
     }
 
     static Stream<CatalogRow> listDefaults(CatalogSnapshot snapshot) {
-        Stream<CatalogRow> rows = snapshot.streamTables()
-                .flatMap(table -> table.columns().stream()
-                        .filter(column -> snapshot.findDefault(table, column) != null)
-                        .map(column -> new CatalogRow()
-                                .set("adrelid", table.oid())
-                                .set("adnum", column.id())
-                                .set("adbin", snapshot.findDefault(table, column))));
-        return Streams.mapWithIndex(rows, (row, index) -> row.set("oid", index + 1));
+        return snapshot.listDefaults().stream()
+                .map(entry -> new CatalogRow()
+                        .set("oid", entry.oid())
+                        .set("adrelid", entry.table().oid())
+                        .set("adnum", entry.column().id())
+                        .set("adbin", snapshot.findDefault(entry.table(), entry.column())));
     }
 
     static Stream<CatalogRow> listConstraints(CatalogSnapshot snapshot) {

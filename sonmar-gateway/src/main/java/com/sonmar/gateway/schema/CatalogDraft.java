@@ -1,9 +1,11 @@
 package com.sonmar.gateway.schema;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.gateway.system.SystemTables;
@@ -13,6 +15,8 @@ import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,16 +100,37 @@ final class CatalogDraft {
                 .toList();
     }
 
-    /** Removes a table or view with its comments and all views that depend on it. */
+    void replaceDefaults(long tableId, Map<Integer, ColumnDefault> defaults) {
+        CatalogObject stored = new CatalogObject.ColumnDefaults(tableId, new TreeMap<>(defaults));
+        applyEdit(defaults.isEmpty() ? CatalogEdit.forRemoval(stored.id()) : CatalogEdit.forObject(stored));
+    }
+
+    /** Returns the other tables with a default that depends on the relation. The default of a dropped column does not count. */
+    List<TableDefinition> findTablesWithDependentDefault(long relationId) {
+        return catalog.getTables().stream()
+                .map(TableEntry::definition)
+                .filter(table -> table.id() != relationId
+                        && catalog.getColumnDefaults(table.id()).entrySet().stream()
+                                .anyMatch(entry -> entry.getValue().dependsOn(relationId)
+                                        && table.columns().stream().anyMatch(column -> column.id() == entry.getKey())))
+                .toList();
+    }
+
+    /** Removes a table or view with its comments, and all views and defaults that depend on it. */
     void dropRelation(long relationId) {
         for (View view : findDependentViews(relationId)) {
             dropRelation(view.id());
+        }
+        for (TableDefinition table : findTablesWithDependentDefault(relationId)) {
+            replaceDefaults(
+                    table.id(),
+                    Maps.filterValues(catalog.getColumnDefaults(table.id()), value -> !value.dependsOn(relationId)));
         }
         if (!catalog.getComments(relationId).isEmpty()) {
             applyEdit(CatalogEdit.forRemoval(Comments.toObjectId(relationId)));
         }
         if (!catalog.getColumnDefaults(relationId).isEmpty()) {
-            applyEdit(CatalogEdit.forRemoval(CatalogObject.ColumnDefaults.toObjectId(relationId)));
+            replaceDefaults(relationId, Map.of());
         }
         RelationAccess access = catalog.getAccess(relationId);
         if (!access.equals(Catalog.EMPTY.getAccess(relationId))

@@ -33,6 +33,15 @@ public record CatalogLookup(
     }
 
     @Override
+    public List<String> listStoredNames(String name) {
+        return catalog.getSchemas().stream()
+                .filter(schema -> !schema.isTemporary())
+                .map(schema -> resolveName(new RelationName(schema.name(), name)))
+                .filter(catalog::hasRelation)
+                .toList();
+    }
+
+    @Override
     public String resolveNewName(RelationName name) {
         return searchPath.resolveNewName(name, catalog);
     }

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -358,11 +358,17 @@ public final class PendingSchemaChanges {
                     .map(TableDefinition::id)
                     .collect(Collectors.toSet());
             List<TableRead> tablesDroppedBeforeRead = Stream.concat(
-                    emptiedTables.stream().filter(table -> !replacedIds.contains(table.getTableId()) && idsChangedBeforeRead.contains(table.getTableId())),
-                    stepsBeforeRead.stream().filter(Step::dropsColumn).flatMap(step -> step.changedTables().stream())).toList();
+                            emptiedTables.stream()
+                                    .filter(table -> !replacedIds.contains(table.getTableId())
+                                            && idsChangedBeforeRead.contains(table.getTableId())),
+                            stepsBeforeRead.stream()
+                                    .filter(Step::dropsColumn)
+                                    .flatMap(step -> step.changedTables().stream()))
+                    .toList();
             return removalGuard.createConditions(
                     fresh,
-                    new RemovalGuard.Removals(next, emptiedTables, replacedIds, tablesDroppedBeforeRead, writtenTableIds),
+                    new RemovalGuard.Removals(
+                            next, emptiedTables, replacedIds, tablesDroppedBeforeRead, writtenTableIds),
                     pinnedBoundary);
         }
     }

@@ -5,7 +5,6 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
@@ -19,8 +18,8 @@ import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.Defaults;
 import com.sonmar.sql.Views;
-import com.sonmar.sql.binder.StatementBinder;
 import com.sonmar.sql.binder.TableAlterations;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SchemaCommand.RelationKind;
@@ -94,12 +93,10 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             if (value == null) {
                 defaults.remove(column.id());
             } else {
-                StatementBinder.checkDefault(column, value);
-                defaults.put(column.id(), value);
+                defaults.put(column.id(), Defaults.defineDefault(column, value, draft.getLookup()));
             }
         });
-        CatalogObject stored = new CatalogObject.ColumnDefaults(table.id(), defaults);
-        draft.applyEdit(defaults.isEmpty() ? CatalogEdit.forRemoval(stored.id()) : CatalogEdit.forObject(stored));
+        draft.replaceDefaults(table.id(), defaults);
     }
 
     private void dropRelations(SchemaCommand.Drop drop) {
@@ -116,6 +113,11 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             for (View view : draft.findDependentViews(id)) {
                 if (!namesById.containsKey(view.id())) {
                     checkCascade(drop.cascade(), kind + " " + name, view);
+                }
+            }
+            for (TableDefinition table : draft.findTablesWithDependentDefault(id)) {
+                if (!namesById.containsKey(table.id())) {
+                    checkCascade(drop.cascade(), kind + " " + name, "default", "of table " + table.name());
                 }
             }
         });
@@ -350,12 +352,16 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     private void checkCascade(boolean cascade, String dropped, View view) {
+        checkCascade(cascade, dropped, "view", view.name());
+    }
+
+    private void checkCascade(boolean cascade, String dropped, String dependentKind, String dependentName) {
         if (!cascade) {
             throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
-                    "cannot drop %s because view %s depends on it; use CASCADE to drop the view too",
-                    dropped, view.name());
+                    "cannot drop %s because %s %s depends on it; use CASCADE to drop the %s too",
+                    dropped, dependentKind, dependentName, dependentKind);
         }
-        notices.accept("drop cascades to view " + view.name());
+        notices.accept("drop cascades to " + dependentKind + " " + dependentName);
     }
 
     private void skipOrFail(boolean skip, SqlState state, String message) {

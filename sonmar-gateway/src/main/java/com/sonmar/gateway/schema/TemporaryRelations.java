@@ -47,6 +47,10 @@ public final class TemporaryRelations {
         switch (edit.object()) {
             case View view
             when !catalog.getSchemaOf(view.name()).isTemporary() -> checkSources(view.sources(), catalog);
+            case CatalogObject.ColumnDefaults stored
+            when !Schema.isTemporaryRelation(
+                    catalog.getTable(stored.tableId()).definition().name()) ->
+                stored.defaults().values().forEach(value -> checkSources(value.sources(), catalog));
             case RelationAccess access ->
                 access.policies()
                         .forEach(policy -> checkSources(policy.condition().sources(), catalog));

@@ -19,7 +19,9 @@ import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.sql.Policies;
+import com.sonmar.sql.Views;
 import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.binder.ViewDefinition;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,8 @@ import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaEditorTest {
     private final CatalogDraft draft = new CatalogDraft(Catalog.EMPTY, new SystemTables());
@@ -103,8 +106,31 @@ class SchemaEditorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "release 0.4.0 stored no value of current_user", withExceptions = AssertionError.class)
-    void materializedViewOfAnEarlierReleaseDependsOnNoSession() {
+    void regclassLiteralOfAnEarlierReleaseIgnoresTheSearchPath() {
+        draft.applyEdit(CatalogEdit.forObject(new Schema(10, "east", Account.ADMIN_ID)));
+        draft.applyEdit(CatalogEdit.forObject(new Schema(11, "west", Account.ADMIN_ID)));
+        draft.setSearchPath(new SearchPath(List.of("west"), Schema.TEMPORARY_ALIAS));
+        createTable(1, "east.origin");
+        List<Column> columns = List.of(new Column(1, "id", DataType.BIGINT, true));
+        View view =
+                new View(2, "stored", "SELECT 'origin'::regclass::oid::bigint AS id", columns, Map.of(), "UTC", null);
+        draft.applyEdit(CatalogEdit.forObject(view));
+
+        assertThat(ViewDefinition.formatQuery(view, draft.getLookup())).contains("'east.origin'");
+
+        createTable(3, "west.origin");
+        assertThatThrownBy(() -> Views.planView(view, draft.getLookup())).hasMessageContaining("several schemas");
+        assertThat(Policies.defineCondition(
+                                createTable(4, "orders"), "id = 'origin'::regclass::oid::int", "UTC", draft.getLookup())
+                        .sources()
+                        .values())
+                .extracting(Source::relationId)
+                .containsExactly(3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"current_user", "session_user", "current_setting('application_name')"})
+    void materializedViewOfAnEarlierReleaseDependsOnNoSession(String sessionValue) {
         SchemaEditor editor = new SchemaEditor(draft, List::of, _ -> {});
         List<Column> columns = List.of(new Column(1, "t", DataType.TIMESTAMPTZ, false));
         editor.createTable(new TableDefinition(1, "events", columns, List.of(), 1, List.of(), 0), false, Map.of());
@@ -115,17 +141,16 @@ class SchemaEditorTest {
         View stored = new View(
                 view.id(),
                 view.name(),
-                sql.formatted("current_user"),
+                sql.formatted(sessionValue),
                 view.columns(),
                 view.sources(),
                 view.timeZone(),
                 view.summary());
         draft.applyEdit(CatalogEdit.forObject(stored));
 
-        assertThat(StatementBinder.bindView(stored, draft.getLookup(), true)
-                        .parameters()
-                        .sessionValues())
-                .isEmpty();
+        assertThatThrownBy(() -> StatementBinder.bindView(stored, draft.getLookup(), false))
+                .hasMessageContaining("materialized view \"totals\" depends on the session");
+        assertThatCode(() -> Views.planView(stored, draft.getLookup())).doesNotThrowAnyException();
     }
 
     private TableDefinition createTable(long id, String name) {

@@ -1,13 +1,5 @@
 package com.sonmar.ingest.mutation;
 
-import com.sonmar.ingest.UnorderedUpdateException;
-import com.sonmar.functions.format.TextFormat;
-import com.sonmar.common.type.Value;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -16,17 +8,25 @@ import com.google.common.primitives.Booleans;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.ingest.UnorderedUpdateException;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Given rows whose effect depends on what their keys have: updates of some columns, or any rows of a table with a version column. */
@@ -62,7 +62,8 @@ public final class RowLoad implements KeyedStatement {
             return base.toReference();
         }
 
-        @Nullable Object getObject(int column) {
+        @Nullable
+        Object getObject(int column) {
             RowReference value = findValue(column);
             return value.batch().getColumn(column).getObject(value.row());
         }
@@ -115,7 +116,8 @@ public final class RowLoad implements KeyedStatement {
                                     new VersionedInput(
                                             key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
                                             versions),
-                                    output, refusedUpdates));
+                                    output,
+                                    refusedUpdates));
         }
         checkNoneRefused(refusedUpdates);
     }
@@ -158,7 +160,8 @@ public final class RowLoad implements KeyedStatement {
     }
 
     /** Adds the updates that it must refuse to {@code refusedUpdates}. */
-    private void foldKeys(List<RowKey> keys, InputLookup input, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
+    private void foldKeys(
+            List<RowKey> keys, InputLookup input, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
         SizePartitioner<NetChange> changes = new SizePartitioner<>(
                 SizePartitioner.MAX_BATCH_BYTES,
                 NetChange::getSizeInBytes,
@@ -202,7 +205,8 @@ public final class RowLoad implements KeyedStatement {
                 skippedUpdates.add(given);
             }
         }
-        if (!skippedUpdates.isEmpty() && !hasValuesOf(change == null ? findStoredRow(key, input) : change, skippedUpdates)) {
+        if (!skippedUpdates.isEmpty()
+                && !hasValuesOf(change == null ? findStoredRow(key, input) : change, skippedUpdates)) {
             refusedUpdates.addAll(skippedUpdates);
         }
         return change;
@@ -223,9 +227,12 @@ public final class RowLoad implements KeyedStatement {
         if (result == null || result.base.isDelete()) {
             return false;
         }
-        NetChange complete = new NetChange(result.base, Stream.concat(skippedUpdates.stream(), result.updates.stream()).toList());
+        NetChange complete = new NetChange(
+                result.base,
+                Stream.concat(skippedUpdates.stream(), result.updates.stream()).toList());
         return IntStream.range(0, table.columns().size())
-                .allMatch(column -> column == versionColumn || Objects.equals(complete.getObject(column), result.getObject(column)));
+                .allMatch(column -> column == versionColumn
+                        || Objects.equals(complete.getObject(column), result.getObject(column)));
     }
 
     /** A row has one version for all its columns, so nothing tells whether a later change has replaced the values of a late update. */
@@ -241,7 +248,8 @@ public final class RowLoad implements KeyedStatement {
                         .formatted(
                                 first.index + 1,
                                 table.columns().get(versionColumn).name(),
-                                new TextFormat("UTC").format(new Value(table.getColumnType(versionColumn), getVersion(first))),
+                                new TextFormat("UTC")
+                                        .format(new Value(table.getColumnType(versionColumn), getVersion(first))),
                                 RowKey.of(table, first.input.rows(), first.row).formatValues(table),
                                 table.name()),
                 rowIndexes);

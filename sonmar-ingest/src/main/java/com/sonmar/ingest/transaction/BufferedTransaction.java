@@ -1,6 +1,5 @@
 package com.sonmar.ingest.transaction;
 
-import com.sonmar.ingest.UnorderedUpdateException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.CommitOutcome;
+import com.sonmar.ingest.UnorderedUpdateException;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;

@@ -9,6 +9,7 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.sql.algebra.RelationFactory;
 import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
@@ -70,6 +71,12 @@ final class BindContext {
     /** Returns whether the statement is a CREATE TABLE AS, or a COPY TO that writes a Parquet file. */
     boolean createsTable() {
         return createsTable;
+    }
+
+    /** Returns the parameter for a {@code value} that the text being bound reads from its session. */
+    Expression bindSessionValue(SessionValue value, DataType type) {
+        getNamedRelations().checkSessionAccess();
+        return getParameters().addSessionValue(value, type);
     }
 
     ParameterTable getParameters() {

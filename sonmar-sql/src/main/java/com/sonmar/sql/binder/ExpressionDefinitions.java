@@ -46,7 +46,7 @@ public final class ExpressionDefinitions {
     /** Returns {@code condition} in the current names. One that no longer binds admits no row. */
     public static String formatCondition(TableDefinition table, RowPolicy.Condition condition, TableLookup tables) {
         NameUses uses = new NameUses(condition.sql());
-        Optional<BoundCondition> expected = bindCondition(table, condition, tables, uses);
+        Optional<BoundCondition> expected = bindCondition(table, condition, createContext(tables), uses);
         if (expected.isEmpty()) {
             return "false AND (" + condition.sql() + ")";
         }
@@ -59,7 +59,8 @@ public final class ExpressionDefinitions {
                     Source.create(table.id(), table.columns()).columnNames(),
                     Map.of(),
                     condition.timeZone());
-            if (bindCondition(table, current, tables, null).equals(expected)) {
+            if (bindCondition(table, current, createDefiningContext(tables), null)
+                    .equals(expected)) {
                 break;
             }
         }
@@ -67,9 +68,9 @@ public final class ExpressionDefinitions {
     }
 
     /** Returns {@code value} as it can follow DEFAULT in CREATE TABLE, in any time zone. */
-    public static String formatDefault(Column column, ColumnDefault value) {
+    public static String formatDefault(Column column, ColumnDefault value, TableLookup tables) {
         NameUses uses = new NameUses(value.sql());
-        BindContext context = createContext(_ -> Optional.empty());
+        BindContext context = createContext(tables);
         String text;
         try {
             context.getNamedRelations().bindDefault(context, column, value, uses);
@@ -86,9 +87,15 @@ public final class ExpressionDefinitions {
         return new BindContext(SqlParser.parseViewQuery("SELECT"), tables, List.of());
     }
 
-    private static Optional<BoundCondition> bindCondition(
-            TableDefinition table, RowPolicy.Condition condition, TableLookup tables, @Nullable NameUses uses) {
+    /** Returns a context for a text that is not stored yet. */
+    static BindContext createDefiningContext(TableLookup tables) {
         BindContext context = createContext(tables);
+        context.getNamedRelations().useSearchPath();
+        return context;
+    }
+
+    private static Optional<BoundCondition> bindCondition(
+            TableDefinition table, RowPolicy.Condition condition, BindContext context, @Nullable NameUses uses) {
         try {
             Expression bound = PolicyBinder.createForScan(context, table).bindCondition(condition, uses);
             return Optional.of(new BoundCondition(bound, context.getParameters().build()));

@@ -143,11 +143,11 @@ final class FunctionBinder {
             }
             case "pg_backend_pid" -> {
                 checkArgumentCount(call, 0, 0);
-                yield parameters.addSessionValue(new SessionValue.BackendProcessId(), DataType.INTEGER);
+                yield context.bindSessionValue(new SessionValue.BackendProcessId(), DataType.INTEGER);
             }
-            case "session_user" -> parameters.addSessionValue(new SessionValue.SessionUserName(), DataType.TEXT);
+            case "session_user" -> context.bindSessionValue(new SessionValue.SessionUserName(), DataType.TEXT);
             case "current_user", "current_role", "user" ->
-                parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
+                context.bindSessionValue(new SessionValue.UserName(), DataType.TEXT);
             case "write nonce" -> parameters.addSessionValue(new SessionValue.WriteNonce(), DataType.TEXT);
             case "random" -> {
                 checkArgumentCount(call, 0, 0);

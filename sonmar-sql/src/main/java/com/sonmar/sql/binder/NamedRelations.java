@@ -67,6 +67,12 @@ final class NamedRelations {
     private int viewDepth;
     private boolean omitsWholeRows;
 
+    /** The texts up to this {@link #viewDepth} are not stored yet, so the session's search path resolves their names. */
+    private int newTextDepth;
+
+    /** The materialized view whose text is being bound for a reader. */
+    private @Nullable View materializedView;
+
     NamedRelations(TableLookup tables) {
         this.tables = tables;
     }
@@ -108,11 +114,14 @@ final class NamedRelations {
         }
         long outerReaderId = readerId;
         readerId = access.sourceReaderId();
+        View outerMaterializedView = materializedView;
+        materializedView = view.summary() == null || omitsWholeRows ? null : view;
         BoundQuery query;
         try {
             query = bindViewText(context, view.sql(), view.sources(), view.timeZone(), null);
         } finally {
             readerId = outerReaderId;
+            materializedView = outerMaterializedView;
         }
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
         if (query.outputs().size() != view.columns().size()) {
@@ -135,6 +144,20 @@ final class NamedRelations {
 
     long getReaderId() {
         return readerId;
+    }
+
+    /** Declares that the next view, policy or default is not stored yet, and so has no sources. */
+    void useSearchPath() {
+        newTextDepth = 1;
+    }
+
+    /** Throws SQLSTATE 0A000 in the text of a materialized view. Release 0.4.0 accepted session values there, and did not store them. */
+    void checkSessionAccess() {
+        if (materializedView != null && !isPolicyText) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "materialized view \"%s\" depends on the session, as current_user and current_setting do; replace it by a view from CREATE VIEW, or by one with constants",
+                    materializedView.name());
+        }
     }
 
     void omitWholeRows() {
@@ -268,15 +291,19 @@ final class NamedRelations {
         if (reference == null || isSystemTable(reference)) {
             return literal;
         }
-        String storedName = findSource(reference) instanceof Source source
-                ? tables.findViewById(source.relationId())
-                        .map(View::name)
-                        .orElseGet(() -> getStoredTable(getTable(reference)).name())
-                : resolveName(reference);
-        if (findSource(reference) == null
-                && tables.findTable(storedName).isEmpty()
-                && tables.findView(storedName).isEmpty()) {
-            return literal;
+        String storedName;
+        if (findSource(reference) instanceof Source source) {
+            storedName = tables.findViewById(source.relationId())
+                    .map(View::name)
+                    .orElseGet(() -> getStoredTable(getTable(reference)).name());
+        } else if (viewDepth > newTextDepth && reference.schema() == null) {
+            storedName = resolveWithoutSearchPath(reference.name());
+        } else {
+            storedName = resolveName(reference);
+            if (tables.findTable(storedName).isEmpty()
+                    && tables.findView(storedName).isEmpty()) {
+                return literal;
+            }
         }
         RelationName current = tables.splitName(storedName);
         String name = quoteIdentifier(Objects.requireNonNull(current.schema())) + "." + quoteIdentifier(current.name());
@@ -284,6 +311,17 @@ final class NamedRelations {
             uses.zonedLiterals().put(literal, name);
         }
         return new Value(literal.type(), ByteString.ofUtf8(name));
+    }
+
+    /** Resolves a stored literal without a source, as release 0.4.0 wrote it. Its author's search path is unknown, so the name must be unique. */
+    private String resolveWithoutSearchPath(String name) {
+        List<String> storedNames = tables.listStoredNames(name);
+        if (storedNames.size() > 1) {
+            throw SqlState.AMBIGUOUS_ALIAS.toException(
+                    "the regclass literal \"%s\" of a stored view, policy or default matches relations in several schemas; create that definition again",
+                    name);
+        }
+        return storedNames.isEmpty() ? name : storedNames.getFirst();
     }
 
     RelationUse createPolicyTableUse(TableDefinition table, RowPolicy.Condition condition) {
@@ -377,7 +415,7 @@ final class NamedRelations {
     Expression bindDefault(BindContext context, Column column, ColumnDefault value, @Nullable NameUses textUses) {
         return bindStoredText(
                 context,
-                Map.of(),
+                value.sources(),
                 value.timeZone(),
                 textUses,
                 false,

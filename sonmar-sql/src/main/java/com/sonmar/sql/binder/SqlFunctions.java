@@ -93,10 +93,7 @@ final class SqlFunctions {
         SessionValue entries = context.getNamedRelations().isInPolicy() ? new SessionValue.PolicyCatalogMap(map) : map;
         return context.getCoercions()
                 .createCall(
-                        "map lookup",
-                        List.of(
-                                key,
-                                context.getParameters().addSessionValue(entries, DataType.ofArray(DataType.TEXT))));
+                        "map lookup", List.of(key, context.bindSessionValue(entries, DataType.ofArray(DataType.TEXT))));
     }
 
     private static Map<String, List<Definition>> readDefinitions() {

@@ -32,7 +32,6 @@ import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +74,16 @@ public final class StatementBinder {
                 .planQuery(context.getNamedRelations().bindViewText(context, sql, sources, view.timeZone(), null));
     }
 
-    /** Throws unless {@code value} is a valid default of {@code column}. */
-    public static void checkDefault(Column column, ColumnDefault value) {
-        BindContext context = ExpressionDefinitions.createContext(_ -> Optional.empty());
+    /** Throws unless {@code value}, whose names are in the search path of {@code tables}, is a valid default of {@code column}. */
+    public static void checkNewDefault(Column column, ColumnDefault value, TableLookup tables) {
+        BindContext context = ExpressionDefinitions.createDefiningContext(tables);
         context.getNamedRelations().bindDefault(context, column, value, null);
+    }
+
+    /** Like {@link #checkPolicy}, for a {@code condition} whose names are in the search path of {@code tables}. */
+    public static void checkNewPolicy(TableDefinition table, RowPolicy.Condition condition, TableLookup tables) {
+        PolicyBinder.createForScan(ExpressionDefinitions.createDefiningContext(tables), table)
+                .bindCondition(condition, null);
     }
 
     /** Throws unless {@code condition} is a valid row policy of {@code table}. */

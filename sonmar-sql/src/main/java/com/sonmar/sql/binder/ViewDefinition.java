@@ -4,7 +4,6 @@ import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
 import com.sonmar.execution.plan.PlanNode;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Derives, from the text with which a view was defined, a query that gives the view's columns and rows in the current catalog. */
 public final class ViewDefinition {
@@ -38,24 +36,33 @@ public final class ViewDefinition {
     /** Returns the query. A view that no longer binds keeps its text, so that it does not fail a listing of all views. */
     public static String formatQuery(View view, TableLookup tables) {
         ViewDefinition definition = new ViewDefinition(view, tables);
-        return definition
-                .planText(view.sql(), view.sources(), definition.uses)
-                .map(definition::findEquivalentText)
-                .orElse(view.sql());
+        return definition.planStoredText().map(definition::findEquivalentText).orElse(view.sql());
+    }
+
+    /**
+     * Like {@link #formatQuery}, for a session in any time zone. PostgreSQL evaluates the condition of a materialized view once, before
+     * its subquery, and restores the setting after each refresh.
+     */
+    public static String formatDumpedQuery(View view, TableLookup tables) {
+        String query = formatQuery(view, tables);
+        return view.summary() != null && view.timeZone() instanceof String timeZone
+                ? "SELECT * FROM (%s\n) AS zoned WHERE (SELECT set_config('TimeZone', '%s', true)) IS NOT NULL"
+                        .formatted(query, timeZone.replace("'", "''"))
+                : query;
     }
 
     /** Returns the IDs of the tables on whose primary key the GROUP BY of {@code view} depends. */
     public static Set<Long> findGroupedKeyTables(View view, TableLookup tables) {
         ViewDefinition definition = new ViewDefinition(view, tables);
         return definition
-                .planText(view.sql(), view.sources(), definition.uses)
+                .planStoredText()
                 .map(_ -> definition.uses.groupedKeyTableIds())
                 .orElse(Set.of());
     }
 
     /** Returns the text of the first style that gives {@code expectedPlan}, or else of the last. */
     private String findEquivalentText(PlanNode expectedPlan) {
-        Predicate<String> isEquivalent = sql -> planText(sql, Map.of(), null).equals(Optional.of(expectedPlan));
+        Predicate<String> isEquivalent = sql -> planNewText(sql).equals(Optional.of(expectedPlan));
         Map<SelectItem, List<String>> labels =
                 assignLabels((QueryNode) SqlParser.parseViewQuery(view.sql()).syntax());
         String text = view.sql();
@@ -95,12 +102,24 @@ public final class ViewDefinition {
         };
     }
 
-    /** Returns nothing unless {@code sql} binds, with the view's number of columns. */
-    private Optional<PlanNode> planText(String sql, Map<String, Source> sources, @Nullable NameUses recordedUses) {
+    private Optional<PlanNode> planStoredText() {
+        return planText(view.sql(), false);
+    }
+
+    private Optional<PlanNode> planNewText(String sql) {
+        return planText(sql, true);
+    }
+
+    /** Returns nothing unless {@code sql} binds, with the view's number of columns. The names of the stored text go to {@link #uses}. */
+    private Optional<PlanNode> planText(String sql, boolean isNew) {
         try {
             BindContext context = new BindContext(SqlParser.parseViewQuery(sql), tables, List.of());
-            BoundQuery query =
-                    context.getNamedRelations().bindViewText(context, sql, sources, view.timeZone(), recordedUses);
+            if (isNew) {
+                context.getNamedRelations().useSearchPath();
+            }
+            BoundQuery query = context.getNamedRelations()
+                    .bindViewText(
+                            context, sql, isNew ? Map.of() : view.sources(), view.timeZone(), isNew ? null : uses);
             return query.outputs().size() == columnNames.size()
                     ? Optional.of(query.toRelation().toPlan())
                     : Optional.empty();

@@ -21,6 +21,11 @@ public interface TableLookup {
         return name.toStoredName();
     }
 
+    /** Returns the stored names of the relations called {@code name} in all permanent schemas, whatever the search path is. */
+    default List<String> listStoredNames(String name) {
+        return findTable(name).isPresent() || findView(name).isPresent() ? List.of(name) : List.of();
+    }
+
     /** Returns the stored name that a new relation {@code name} gets, or throws SQLSTATE 3F000. */
     default String resolveNewName(RelationName name) {
         if (!name.isPublicOrUnqualified()) {

@@ -7,6 +7,7 @@ import com.sonmar.testing.TestCluster;
 import com.sonmar.testing.operations.OutsidePrograms;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -161,7 +162,10 @@ class ClientCompatibilityTest {
                     CREATE TABLE items (dropped int, id int PRIMARY KEY, tags text[] DEFAULT '{}', price numeric(5,2) NOT NULL);
                     ALTER TABLE items DROP dropped; INSERT INTO items VALUES (1, '{a,"b c"}', 1.5), (2, NULL, 20);
                     CREATE VIEW report AS SELECT 0 AS id; CREATE VIEW cheap AS SELECT id FROM items WHERE price < 10;
-                    CREATE OR REPLACE VIEW report AS TABLE cheap; GRANT SELECT ON report TO analyst""");
+                    CREATE OR REPLACE VIEW report AS TABLE cheap; GRANT SELECT ON report TO analyst;
+                    SET TimeZone = 'America/New_York'; CREATE TABLE sales (t timestamptz NOT NULL) WITH (time_column = 't');
+                    INSERT INTO sales VALUES ('2024-01-01 23:30'), ('2024-01-02 00:30');
+                    CREATE MATERIALIZED VIEW daily AS SELECT t::date AS day, date_trunc('day', t)::text AS label, count(*) FROM sales GROUP BY 1, date_trunc('day', t)""");
             try {
                 // The other tables have options that PostgreSQL lacks.
                 runProgram(
@@ -173,6 +177,8 @@ class ClientCompatibilityTest {
                 sonmar.execute("DROP SCHEMA shop CASCADE");
             }
         }
+        Path dump = directory.resolve("dump.sql");
+        Files.writeString(dump, Files.readString(dump).replaceFirst("\\sWITH \\([^)]*time_column[^)]*\\)", ""));
         runProgram(
                 OutsidePrograms.findOnPath("psql").getPath(),
                 "--no-psqlrc",
@@ -186,6 +192,14 @@ class ClientCompatibilityTest {
                                     "SELECT i.*, has_table_privilege('analyst', 'shop.report', 'SELECT') FROM shop.items i JOIN shop.report USING (id)"))
                     .containsExactly(List.of("1", "{a,\"b c\"}", "1.50", "t"));
             restored.assertFails("23505", "INSERT INTO shop.items VALUES (2, NULL, 0)");
+            for (String statement : List.of("SET TimeZone = 'Asia/Tokyo'", "REFRESH MATERIALIZED VIEW shop.daily")) {
+                restored.execute(statement);
+                assertThat(restored.queryRows("TABLE shop.daily ORDER BY day"))
+                        .containsExactly(
+                                List.of("2024-01-01", "2024-01-01 00:00:00-05", "1"),
+                                List.of("2024-01-02", "2024-01-02 00:00:00-05", "1"));
+                assertThat(restored.queryValue("SHOW TimeZone")).isEqualTo("Asia/Tokyo");
+            }
         }
     }
 
@@ -195,6 +209,7 @@ class ClientCompatibilityTest {
         String restoredUrl = SERVERS.getPostgresUrl().replaceFirst("sonmar$", "defined");
         List<String> queries = List.of(
                 "INSERT INTO desk.tickets (id) VALUES (9) RETURNING opened, due IS NOT NULL, urgent",
+                "INSERT INTO desk.audits (id) VALUES (1) RETURNING subject",
                 "TABLE desk.by_key",
                 "TABLE desk.described");
         try (SqlClient sonmar = new SqlClient(ComparedServers.openConnection(SERVERS.getSonmarUrl()));
@@ -206,6 +221,7 @@ class ClientCompatibilityTest {
                     ALTER TABLE tickets ALTER due SET DEFAULT now() AT TIME ZONE 'utc', ALTER urgent SET DEFAULT true AND false;
                     CREATE TABLE teams (id int, name text); INSERT INTO teams VALUES (3, 'analyst');
                     INSERT INTO tickets (id, owner, opened) VALUES (1, 'analyst', NULL), (2, NULL, NULL), (3, NULL, NULL), (4, NULL, '2023-01-01 00:00');
+                    CREATE TABLE audits (id int, subject text DEFAULT 'teams'::regclass::text);
                     CREATE VIEW by_key AS SELECT id, owner FROM "sonmar"."desk"."tickets" GROUP BY id ORDER BY id;
                     CREATE VIEW described AS SELECT relname FROM pg_class WHERE oid = 'teams'::regclass;
                     ALTER TABLE tickets ENABLE ROW LEVEL SECURITY; GRANT USAGE ON SCHEMA desk TO analyst; GRANT SELECT ON tickets, teams TO analyst;

@@ -1,6 +1,5 @@
 package com.sonmar.testing.promises;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -244,9 +244,13 @@ class VersionColumnTest extends TwoSessionFixture {
         for (int id = 1; id <= 20; id++) {
             String update = "{\"_op\": \"update\", \"id\": " + id + ", %s}";
             List<String> replies = TaskGroup.mapConcurrently(
-                    List.of("\"v\": 3, \"b\": \"B\"", "\"v\": 2, \"a\": \"A\""), 2, fields -> postEvents("t", JSON, update.formatted(fields)));
+                    List.of("\"v\": 3, \"b\": \"B\"", "\"v\": 2, \"a\": \"A\""),
+                    2,
+                    fields -> postEvents("t", JSON, update.formatted(fields)));
 
-            assertRows("(SELECT a, b FROM t WHERE id = " + id + ") t", replies.getLast().contains("23000") ? "a:B" : "A:B");
+            assertRows(
+                    "(SELECT a, b FROM t WHERE id = " + id + ") t",
+                    replies.getLast().contains("23000") ? "a:B" : "A:B");
         }
     }
 
@@ -262,7 +266,9 @@ class VersionColumnTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a row does not record that its version is that of a partial update", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a row does not record that its version is that of a partial update",
+            withExceptions = AssertionError.class)
     void wholeRowAfterALaterPartialUpdateIsAppliedOrRefused() throws SQLException {
         first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
         postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A materialized view is answered from its summary, and equals a scan at the same cut. Queries demand no summary here. */
 class MaterializedViewTest {
@@ -140,7 +139,6 @@ class MaterializedViewTest {
 
     /** A column's default should be as independent of the session as a view is. */
     @Test
-    @ExpectedToFail(value = "a default stores no relation IDs", withExceptions = AssertionError.class)
     void resolvesTheRegclassLiteralOfADefaultInItsCreatorsSearchPath() throws SQLException {
         client.execute("""
                 CREATE SCHEMA east; CREATE SCHEMA west; CREATE TABLE east.origin (n int); CREATE TABLE west.origin (n int);
@@ -149,6 +147,21 @@ class MaterializedViewTest {
             client.execute("SET search_path = west; INSERT INTO east.copies (n) VALUES (1)");
             assertThat(client.queryValue("SELECT origin_id FROM east.copies"))
                     .isEqualTo(client.queryValue("SELECT 'east.origin'::regclass::oid"));
+
+            client.execute("ALTER TABLE east.origin RENAME TO renamed; INSERT INTO east.copies (n) VALUES (2)");
+            assertThat(client.queryValue("SELECT count(DISTINCT origin_id) FROM east.copies"))
+                    .isEqualTo("1");
+            assertThat(client.queryValue(
+                            "SELECT column_default FROM information_schema.columns WHERE column_name = 'origin_id'"))
+                    .startsWith("'east.renamed'");
+
+            client.assertFails(
+                    "0A000",
+                    "CREATE TEMP TABLE own (n int); ALTER TABLE east.copies ALTER n SET DEFAULT 'own'::regclass::oid::int");
+            client.assertFails("2BP01", "DROP TABLE east.renamed");
+            client.execute("DROP TABLE east.renamed CASCADE; INSERT INTO east.copies (n) VALUES (3)");
+            assertThat(client.queryValue("SELECT n FROM east.copies WHERE origin_id IS NULL"))
+                    .isEqualTo("3");
         } finally {
             client.execute("DROP SCHEMA east CASCADE; DROP SCHEMA west CASCADE");
         }

@@ -42,7 +42,8 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
                         .mapToObj(version -> version == deleteVersion
                                 ? "\"_op\": \"delete\", \"version\": " + version
                                 : "\"version\": %1$d, \"a\": %1$d, \"b\": %1$d".formatted(version))
-                        .toList(), false);
+                        .toList(),
+                false);
         checkRow(random, id, deleteVersion == 3 ? "" : "3,3,3");
         sendConcurrently(
                 random,
@@ -50,11 +51,13 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
                 List.of(
                         "\"_op\": \"update\", \"version\": 4, \"a\": 40",
                         "\"_op\": \"update\", \"version\": 4, \"b\": 41",
-                        "\"version\": 2, \"a\": 0, \"b\": 0"), deleteVersion == 3);
+                        "\"version\": 2, \"a\": 0, \"b\": 0"),
+                deleteVersion == 3);
         checkRow(random, id, deleteVersion == 3 ? "" : "4,40,41");
     }
 
-    private void sendConcurrently(Random random, String id, List<String> changes, boolean isDeleted) throws SQLException {
+    private void sendConcurrently(Random random, String id, List<String> changes, boolean isDeleted)
+            throws SQLException {
         Map<String, Random> randomsByChange = Maps.toMap(changes, _ -> new Random(random.nextLong()));
         List<Optional<SQLException>> failures = TaskGroup.mapConcurrently(changes, changes.size(), change -> {
             String body = "{\"id\": \"%s\", %s}".formatted(id, change);
@@ -81,7 +84,9 @@ record VersionClient(Gateways gateways, Consumer<Assertion> assertions) {
         try {
             return gateway.postEvents(TABLE, body, key);
         } catch (SQLException e) {
-            if (isDeleted && body.contains("\"update\"") && String.valueOf(e.getMessage()).contains("a later version or no row")) {
+            if (isDeleted
+                    && body.contains("\"update\"")
+                    && String.valueOf(e.getMessage()).contains("a later version or no row")) {
                 return 0;
             }
             throw e;
