@@ -24,6 +24,7 @@ import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
 import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.incremental.view.CheckpointStore;
 import com.sonmar.incremental.view.ViewRecovery;
 import com.sonmar.incremental.view.Views;
@@ -169,7 +170,7 @@ public final class FragmentCache implements AutoCloseable {
      * {@link #LISTING_TIMEOUT} if the object store is silent.
      */
     public ViewRecovery enableRecovery(CheckpointStore store, Duration cutRetention) {
-        ViewRecovery recovery = new ViewRecovery(views, snapshots, runningMemory, store, cutRetention);
+        ViewRecovery recovery = new ViewRecovery(views, stores::describeRows, snapshots, runningMemory, store, cutRetention);
         restoreEnd = new CompletableFuture<Boolean>()
                 .completeOnTimeout(false, RESTORE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.delayedExecutor(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
@@ -182,14 +183,19 @@ public final class FragmentCache implements AutoCloseable {
         return recovery;
     }
 
-    /** Returns once the saved views that {@code isOwned} accepts can be refreshed, or at the timeout. They are warmed in the background. */
+    /** Returns once the saved views that {@code isOwned} accepts can be refreshed, or at the timeout. Their rows load in the background. */
     public void restoreViews(ViewRecovery recovery, Set<Integer> shards, IntPredicate isOwned) {
         threads.execute(() -> {
             try {
-                ViewRecovery.RestoredViews restored =
-                        recovery.restoreViews(isOwned, cut -> stores.openStoresAtCut(cut, shards));
+                ViewRecovery.SavedViews saved = recovery.readViews(isOwned);
+                saved.listOldestCuts().forEach(cut -> stores.openStoresAtCut(cut, shards));
+                for (ResidentRows rows : saved.listRows()) {
+                    // Every step waits for the changes, which a description without times reads at once.
+                    threads.execute(() -> reloadRows(rows.withTimes(TimeRanges.NONE), shards));
+                    threads.execute(() -> reloadRows(rows, shards));
+                }
+                ViewRecovery.RestoredViews restored = saved.restoreViews();
                 skipRestore();
-                restored.preloadRows();
                 threads.execute(() -> restored.preloadCells(committedPositions));
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {
@@ -236,6 +242,18 @@ public final class FragmentCache implements AutoCloseable {
         setStateBytes(0);
         stores.close();
         scheduler.close();
+    }
+
+    /** Requests load the rows again that do not fit, or fail to load. */
+    private void reloadRows(ResidentRows rows, Set<Integer> shards) {
+        try {
+            stores.loadRows(rows, shards, false);
+        } catch (SonmarException e) {
+            LOGGER.warn(
+                    "Some rows of table {} are not restored: {}",
+                    rows.cut().getDefinition().name(),
+                    e.getMessage());
+        }
     }
 
     private CacheResult computeResult(MemoryBudget resultMemory, Function<MemoryBudget, CacheResult> work) {

@@ -14,4 +14,8 @@ public record ResidentRows(
         TimeRanges times,
         Map<Integer, Long> agesByColumn,
         long now,
-        Map<Integer, long[]> filterBitmaps) {}
+        Map<Integer, long[]> filterBitmaps) {
+    public ResidentRows withTimes(TimeRanges newTimes) {
+        return new ResidentRows(cut, newTimes, agesByColumn, now, filterBitmaps);
+    }
+}

@@ -6,8 +6,10 @@ import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.incremental.plan.PanelTemplate;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeRanges;
 import java.time.InstantSource;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class CheckpointStore {
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d{1,18})-([^/]*)$");
     private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
+    /** The encoded cut, with its table's definition. */
+    private static final int STORED_VIEW_BYTES = 2 << 10;
+
     private final ObjectStore store;
     private final String rootLocation;
     private final String workerName;
@@ -40,10 +45,25 @@ public final class CheckpointStore {
     private volatile boolean hasListedObjects;
 
     /**
+     * @param template an encoded {@link PanelTemplate}, which only the view's owners decode
      * @param stepMillis when the snapshot of {@code cut} was the table's newest
      * @param states null if they are too large or too old
      */
-    record StoredView(TableCut cut, Fragment fragment, long stepMillis, byte @Nullable [] states) {}
+    record StoredView(
+            int placementKey,
+            TableCut cut,
+            byte[] template,
+            TimeRanges windowTimes,
+            long nowMicros,
+            long stepMillis,
+            byte @Nullable [] states) {
+        long getSizeInBytes() {
+            return STORED_VIEW_BYTES + template.length + (states == null ? 0 : states.length);
+        }
+    }
+
+    /** The content of one object: the {@code views} that a worker refreshed at {@code writeMillis}, and the {@code rows} that it held. */
+    record StoredCache(long writeMillis, List<ResidentRows> rows, List<StoredView> views) {}
 
     /** @param timeZoneVersion that of the rules with which local times were grouped */
     record Envelope(int stateVersion, String timeZoneVersion, byte[] views) {}
@@ -68,11 +88,11 @@ public final class CheckpointStore {
     }
 
     /** Replaces this worker's object unless {@code views} is empty, and deletes every worker's expired ones. One thread calls it. */
-    void writeViews(List<StoredView> views) {
+    void writeViews(List<ResidentRows> rows, List<StoredView> views) {
         long nowMillis = clock.millis();
         if (!views.isEmpty()) {
             mayHaveObjects = true;
-            byte[] encoded = WireCodec.encode(views.toArray(StoredView[]::new), StoredView[].class);
+            byte[] encoded = WireCodec.encode(new StoredCache(nowMillis, rows, views), StoredCache.class);
             store.write(
                     rootLocation + nowMillis + "-" + workerName,
                     ChecksummedCodec.encodeObject(new Envelope(STATE_VERSION, getTimeZoneVersion(), encoded)));
@@ -89,8 +109,8 @@ public final class CheckpointStore {
         }
     }
 
-    /** Returns the result of {@code mapper} for the views of each object, which need not be in memory together. */
-    <T> List<T> readViews(Function<List<StoredView>, T> mapper) {
+    /** Returns the result of {@code mapper} for each object, which need not be in memory together. */
+    <T> List<T> readViews(Function<StoredCache, T> mapper) {
         mayHaveObjects = true;
         List<ObjectName> objects = listObjects();
         hasListedObjects = true;
@@ -100,17 +120,17 @@ public final class CheckpointStore {
                 object -> mapper.apply(readObject(object.location)));
     }
 
-    private List<StoredView> readObject(String location) {
+    private StoredCache readObject(String location) {
         try {
             Envelope envelope = ChecksummedCodec.decodeObject(location, store.read(location), Envelope.class);
-            return envelope.stateVersion == STATE_VERSION && envelope.timeZoneVersion.equals(getTimeZoneVersion())
-                    ? List.of(WireCodec.decode(envelope.views, StoredView[].class))
-                    : List.of();
+            if (envelope.stateVersion == STATE_VERSION && envelope.timeZoneVersion.equals(getTimeZoneVersion())) {
+                return WireCodec.decode(envelope.views, StoredCache.class);
+            }
         } catch (SonmarException e) {
             Futures.checkInterrupted();
             LOGGER.warn("The views in {} are not restored: {}", location, e.getMessage());
-            return List.of();
         }
+        return new StoredCache(0, List.of(), List.of());
     }
 
     private List<ObjectName> listObjects() {

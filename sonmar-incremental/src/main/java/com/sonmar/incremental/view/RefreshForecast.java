@@ -112,6 +112,12 @@ final class RefreshForecast {
                 : Math.round((double) Arrays.stream(intervalNanos).sum() / count / TimeUnit.SECONDS.toNanos(1));
     }
 
+    /** Returns the cost of the steps of {@code period} at the recent rate, in rows; 0 before the second refresh. */
+    synchronized long estimateCost(Duration period) {
+        long totalNanos = Arrays.stream(intervalNanos).sum();
+        return totalNanos == 0 ? 0 : (long) ((double) Arrays.stream(costs).sum() / totalNanos * period.toNanos());
+    }
+
     boolean isLast(Refresh refresh) {
         return lastRefresh instanceof Refresh last && last.sequence == refresh.sequence;
     }

@@ -1,43 +1,53 @@
 package com.sonmar.incremental.view;
 
+import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
-import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.plan.PanelTemplate;
+import com.sonmar.incremental.plan.PreparedPanel;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
 import com.sonmar.incremental.request.TableSnapshots;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.incremental.view.CheckpointStore.StoredCache;
 import com.sonmar.incremental.view.CheckpointStore.StoredView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.HashMap;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lets views outlive their process: it saves them in a {@link CheckpointStore}, and restores them when no worker has them. */
+/**
+ * Lets views outlive their process: it saves them in a {@link CheckpointStore}, with a description of the rows that they read, and
+ * restores them when no worker has them. See journal/saved-views.md.
+ */
 public final class ViewRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRecovery.class);
 
-    /** A larger state of a recent window costs more to save every time than to compute once. */
+    /** A larger state of a recent window may cost more to save every time than to compute once. */
     private static final long MAX_RECENT_STATE_BYTES = 64 << 10;
 
     private static final long MAX_HISTORY_STATE_BYTES = 4 << 20;
+
+    /** A larger state is saved if it has no more bytes than its steps of this period read rows. */
+    private static final Duration STEP_COST_PERIOD = Duration.ofMinutes(1);
 
     /** An older state would make a restart read too much of the log. Views over history are stepped more often, also while idle. */
     private static final Duration MAX_SAVED_STATE_AGE = Duration.ofSeconds(45);
@@ -54,6 +64,7 @@ public final class ViewRecovery {
     private static final int MAX_CELL_PRELOAD_COUNT = 128;
 
     private final Views views;
+    private final Supplier<List<ResidentRows>> residentRows;
     private final TableSnapshots snapshots;
     private final MemoryPool pool;
     private final CheckpointStore store;
@@ -61,8 +72,14 @@ public final class ViewRecovery {
 
     /** A snapshot stays readable for {@code cutRetention} after it was the newest. */
     public ViewRecovery(
-            Views views, TableSnapshots snapshots, MemoryPool pool, CheckpointStore store, Duration cutRetention) {
+            Views views,
+            Supplier<List<ResidentRows>> residentRows,
+            TableSnapshots snapshots,
+            MemoryPool pool,
+            CheckpointStore store,
+            Duration cutRetention) {
         this.views = views;
+        this.residentRows = residentRows;
         this.snapshots = snapshots;
         this.pool = pool;
         this.store = store;
@@ -71,14 +88,17 @@ public final class ViewRecovery {
                 cutRetention.minus(SNAPSHOT_USE_PERIOD).toMillis());
     }
 
-    /** Saves the views that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: first those over history, and small ones. */
+    /** Saves the views that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: first those in use, and small ones. */
     public void saveViews() {
-        record Candidate(IncrementalView view, boolean isRecent, long sizeInBytes) {}
+        record Candidate(IncrementalView view, boolean isIdle, long sizeInBytes) {}
+        long nowNanos = System.nanoTime();
         List<Candidate> candidates = views.listViews().stream()
                 .filter(view -> view.hasState() && view.getUsage() == IncrementalView.Usage.REFRESHED)
                 .map(view -> new Candidate(
-                        view, view.getVersion().plan().findHistory().isEmpty(), view.getSizeInBytes()))
-                .sorted(Comparator.comparing(Candidate::isRecent).thenComparingLong(Candidate::sizeInBytes))
+                        view,
+                        nowNanos - view.getLastUseNanos() > MAX_SAVED_STATE_AGE.toNanos(),
+                        view.getSizeInBytes()))
+                .sorted(Comparator.comparing(Candidate::isIdle).thenComparingLong(Candidate::sizeInBytes))
                 .toList();
         try (MemoryBudget memory = pool.createBudget()) {
             MemoryBudget.Reservation reservation = memory.createReservation();
@@ -86,12 +106,8 @@ public final class ViewRecovery {
             long byteCount = 0;
             for (Candidate candidate : candidates) {
                 Cancellation.checkInterrupted();
-                if (snapshots
-                        .findNewestContent(candidate.view.getVersion().cut())
-                        .isPresent()) {
-                    StoredView view = describeView(
-                            candidate.view, candidate.isRecent ? MAX_RECENT_STATE_BYTES : MAX_HISTORY_STATE_BYTES);
-                    byteCount += candidate.view.getPlanBytes() + (view.states() == null ? 0 : view.states().length);
+                if (describeView(candidate.view, candidate.isIdle).orElse(null) instanceof StoredView view) {
+                    byteCount += view.getSizeInBytes();
                     if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()) {
                         break;
                     }
@@ -99,69 +115,138 @@ public final class ViewRecovery {
                     saved.add(view);
                 }
             }
-            store.writeViews(saved);
+            store.writeViews(residentRows.get(), saved);
         }
     }
 
-    private StoredView describeView(IncrementalView view, long maxStateBytes) {
+    /** Without its state, a view is of use only if {@link RestoredViews#warmViews} should compute it before its next request. */
+    private Optional<StoredView> describeView(IncrementalView view, boolean isIdle) {
+        if (snapshots.findNewestContent(view.getVersion().cut()).isEmpty()) {
+            return Optional.empty();
+        }
         Duration age = Duration.ofNanos(System.nanoTime() - view.getLastStepNanos());
         long stepMillis = store.getNowMillis() - age.toMillis();
+        long maxStateBytes = Math.max(
+                hasHistory(view) ? MAX_HISTORY_STATE_BYTES : MAX_RECENT_STATE_BYTES,
+                view.getForecast().estimateCost(STEP_COST_PERIOD));
         if (age.compareTo(MAX_SAVED_STATE_AGE) < 0 && view.getSizeInBytes() - view.getPlanBytes() <= maxStateBytes) {
             try (MemoryBudget memory = pool.createBudget()) {
                 if (view.encodeState(memory).orElse(null)
                         instanceof IncrementalView.EncodedState(IncrementalView.Version encoded, byte[] states)) {
-                    return new StoredView(encoded.cut(), encoded.plan().getFragment(), stepMillis, states);
+                    return Optional.of(encodeView(encoded, stepMillis, states));
                 }
+            } catch (PoolExhaustedException _) {
+                // The other views are saved, and this one in a later round.
             }
         }
-        IncrementalView.Version version = view.getVersion();
-        return new StoredView(version.cut(), version.plan().getFragment(), stepMillis, null);
+        return !isIdle && hasHistory(view)
+                ? Optional.of(encodeView(view.getVersion(), stepMillis, null))
+                : Optional.empty();
     }
 
-    /**
-     * Restores the saved views whose placement keys {@code isOwned} accepts.
-     *
-     * @param cutListener receives a cut of each table from which every worker's saved states can step forward
-     */
-    public RestoredViews restoreViews(IntPredicate isOwned, Consumer<TableCut> cutListener) {
-        Map<TableKey, TableCut> oldestCuts = new ConcurrentHashMap<>();
-        List<IncrementalView> restored = store
-                .readViews(stored -> stored.stream()
-                        .filter(view -> snapshots.findNewestContent(view.cut()).isPresent())
-                        .flatMap(view -> restoreView(view, isOwned, oldestCuts).stream())
-                        .toList())
-                .stream()
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
-        oldestCuts.values().stream()
-                .filter(cut -> snapshots.findNewest(cut).isPresent())
-                .forEach(cutListener);
-        if (!restored.isEmpty()) {
-            LOGGER.info(
-                    "Restored {} views, {} of them with their states",
-                    restored.size(),
-                    restored.stream().filter(IncrementalView::hasState).count());
+    private static StoredView encodeView(IncrementalView.Version version, long stepMillis, byte @Nullable [] states) {
+        PreparedPanel panel = version.plan().panel();
+        return new StoredView(
+                panel.getPlacementKey(),
+                version.cut(),
+                WireCodec.encode(panel.getTemplate(), PanelTemplate.class),
+                version.plan().windowTimes(),
+                version.plan().nowMicros(),
+                stepMillis,
+                states);
+    }
+
+    private static boolean hasHistory(IncrementalView view) {
+        return !view.getVersion().plan().findHistory().isEmpty();
+    }
+
+    /** Reads all workers' objects, and keeps the views whose placement keys {@code isOwned} accepts. */
+    public SavedViews readViews(IntPredicate isOwned) {
+        SavedViews saved = new SavedViews(store.getNowMillis() - maxStateAgeMillis);
+        store.readViews(cache -> saved.addCache(cache, isOwned));
+        return saved;
+    }
+
+    /** The result of {@link #readViews}. */
+    public final class SavedViews {
+        private final long minStepMillis;
+        private final Map<TableKey, TableCut> oldestCuts = new HashMap<>();
+        private final Map<TableKey, ResidentRows> newestRows = new HashMap<>();
+        private final List<StoredView> ownedViews = new ArrayList<>();
+
+        private SavedViews(long minStepMillis) {
+            this.minStepMillis = minStepMillis;
         }
-        return new RestoredViews(restored);
-    }
 
-    private Optional<IncrementalView> restoreView(
-            StoredView view, IntPredicate isOwned, Map<TableKey, TableCut> oldestCuts) {
-        byte[] states = store.getNowMillis() - view.stepMillis() < maxStateAgeMillis ? view.states() : null;
-        if (states != null) {
-            oldestCuts.merge(
-                    view.cut().createKey(),
-                    view.cut(),
-                    (left, right) -> (left.catalogVersion() <= right.catalogVersion() ? left : right)
-                            .withPositions(left.positions().min(right.positions())));
+        /** Returns a cut of each table from which every worker's saved states can step forward. */
+        public List<TableCut> listOldestCuts() {
+            return oldestCuts.values().stream()
+                    .filter(cut -> snapshots.findNewest(cut).isPresent())
+                    .toList();
         }
-        return ViewPlan.create(view.fragment())
-                .filter(plan -> isOwned.test(plan.panel().getPlacementKey()))
-                .map(plan -> views.restoreView(new IncrementalView.Version(plan, view.cut()), states));
+
+        /** Returns the newest description of each table's rows. */
+        public List<ResidentRows> listRows() {
+            return List.copyOf(newestRows.values());
+        }
+
+        /** Adds the views to the worker's. */
+        public RestoredViews restoreViews() {
+            List<IncrementalView> restored = TaskGroup.mapConcurrently(
+                            ownedViews, Runtime.getRuntime().availableProcessors(), this::restoreView)
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .distinct()
+                    .toList();
+            if (!restored.isEmpty()) {
+                LOGGER.info(
+                        "Restored {} views, {} of them with their states",
+                        restored.size(),
+                        restored.stream().filter(IncrementalView::hasState).count());
+            }
+            return new RestoredViews(
+                    restored.stream().filter(ViewRecovery::hasHistory).toList());
+        }
+
+        private synchronized SavedViews addCache(StoredCache cache, IntPredicate isOwned) {
+            for (ResidentRows rows : cache.rows()) {
+                // The windows have left the times of an old description, but still read its columns.
+                newestRows.merge(
+                        rows.cut().createKey(),
+                        cache.writeMillis() > minStepMillis ? rows : rows.withTimes(TimeRanges.NONE),
+                        BinaryOperator.maxBy(Comparator.comparingLong(ResidentRows::now)));
+            }
+            for (StoredView view : cache.views()) {
+                if (getUsableStates(view) != null) {
+                    oldestCuts.merge(
+                            view.cut().createKey(),
+                            view.cut(),
+                            (left, right) -> (left.catalogVersion() <= right.catalogVersion() ? left : right)
+                                    .withPositions(left.positions().min(right.positions())));
+                }
+                if (isOwned.test(view.placementKey())) {
+                    ownedViews.add(view);
+                }
+            }
+            return this;
+        }
+
+        private byte @Nullable [] getUsableStates(StoredView view) {
+            return view.stepMillis() > minStepMillis ? view.states() : null;
+        }
+
+        private Optional<IncrementalView> restoreView(StoredView view) {
+            return snapshots
+                    .findNewestContent(view.cut())
+                    .flatMap(_ -> PreparedPanel.create(WireCodec.decode(view.template(), PanelTemplate.class)))
+                    .map(panel -> views.restoreView(
+                            new IncrementalView.Version(
+                                    panel.bindWindow(view.windowTimes(), view.nowMicros()), view.cut()),
+                            getUsableStates(view)));
+        }
     }
 
-    /** The result of {@link #restoreViews}. */
+    /** The restored views over history. The others cost least if their requests step or compute them. */
     public final class RestoredViews {
         private final List<IncrementalView> restored;
 
@@ -169,36 +254,19 @@ public final class ViewRecovery {
             this.restored = restored;
         }
 
-        /** Starts to load the rows of the next steps. Each set of columns comes first, so that the log is read only once. */
-        public void preloadRows() {
-            Set<List<?>> columnSets = new HashSet<>();
-            Map<Boolean, List<IncrementalView>> viewsByIsFirst = restored.stream()
-                    .filter(IncrementalView::hasState)
-                    .collect(Collectors.partitioningBy(view -> columnSets.add(List.of(
-                            view.getKey().table().tableId(),
-                            view.getVersion().plan().getFragment().columns()))));
-            List.of(true, false)
-                    .forEach(isFirst ->
-                            forEachView(viewsByIsFirst.getOrDefault(isFirst, List.of()), views::preloadRows));
-        }
-
         /** Reads the summaries of a sample of the views, which caches their files and compiles their scans for new views. */
         public void preloadCells(Supplier<Positions> committedPositions) {
             forEachView(
-                    restored.stream()
-                            .filter(view ->
-                                    !view.getVersion().plan().findHistory().isEmpty())
-                            .limit(MAX_CELL_PRELOAD_COUNT)
-                            .toList(),
+                    restored.stream().limit(MAX_CELL_PRELOAD_COUNT).toList(),
                     view -> views.preloadCells(view, committedPositions.get()));
         }
 
-        /** Steps the views over history before the changes since their states are freed, and then computes the missing states. */
+        /** Steps the views before the changes since their states are freed, and then computes the missing states. */
         public void warmViews(Supplier<Positions> committedPositions) {
+            long startNanos = System.nanoTime();
             forEachView(
                     restored,
-                    view -> view.hasState()
-                                    && !view.getVersion().plan().findHistory().isEmpty()
+                    view -> view.hasState() && view.getLastStepNanos() - startNanos < 0
                             ? views.stepIdleView(view, committedPositions.get())
                             : CacheResult.of(CacheOutcome.REFRESHED));
             forEachView(

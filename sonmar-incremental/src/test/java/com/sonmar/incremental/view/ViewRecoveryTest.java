@@ -16,6 +16,9 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.Effort;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.view.CheckpointStore.Envelope;
+import com.sonmar.incremental.request.Positions;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +48,7 @@ class ViewRecoveryTest {
     private ObjectStore objects;
     private LocalWorker previous;
     private LocalWorker restarted;
+    private Set<Integer> shards;
     private ViewRecovery previousRecovery;
 
     @BeforeEach
@@ -53,6 +57,8 @@ class ViewRecoveryTest {
         objects = tables.getContext().snapshots().archive().getStore();
         previous = new LocalWorker(tables);
         restarted = new LocalWorker(tables);
+        shards = Set.copyOf(tables.getCut("orders").listShards());
+        List.of(previous, restarted).forEach(worker -> worker.getCache().setOwnedShards(shards));
         insertRows();
         checkRefresh(previous, NOW, Effort.LOAD_ROWS);
         checkRefresh(previous, NOW, Effort.LOAD_ROWS);
@@ -95,13 +101,35 @@ class ViewRecoveryTest {
     }
 
     @Test
-    void viewWithAnOldStateIsComputedBeforeItsFirstRequest() {
+    void onlyAViewOverHistoryWithAnOldStateIsComputedBeforeItsFirstRequest() {
+        String historyPanel = "SELECT store, count(*) FROM orders WHERE t > now() - interval '1 hour' GROUP BY 1";
+        saveRefreshedView(historyPanel, tables.getPositions());
         now = now.plus(Duration.ofMinutes(6));
         restoreViews("log");
-        await().untilAsserted(() -> {
-            CacheResult result = checkRefresh(restarted, NOW, Effort.EXISTING_VIEW);
-            assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
-        });
+        await().untilAsserted(() -> assertThat(checkOutcome(restarted, historyPanel, Effort.EXISTING_VIEW))
+                .isEqualTo(CacheOutcome.REFRESHED));
+        assertThat(checkOutcome(restarted, PANEL, Effort.EXISTING_VIEW)).isEqualTo(CacheOutcome.COLD);
+    }
+
+    @Test
+    void wholeWindowIsLoadedBeforeANewViewNeedsIt() {
+        restoreViews("log");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> restarted.getCache().describeRows().stream()
+                        .anyMatch(rows -> rows.times().encloses(NOW - 59 * SECOND, NOW)));
+        assertThat(checkOutcome(restarted, PANEL.replace("WHERE", "WHERE channel = 'web' AND"), Effort.RESIDENT_ROWS))
+                .isEqualTo(CacheOutcome.FROM_SEGMENTS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, REFRESHED", "false, COLD"})
+    void largeStateIsSavedOnlyIfItsStepsReadManyRows(boolean hasCostlyStep, CacheOutcome expected) {
+        String panel = "SELECT id % 3000, count(*), sum(amount) FROM orders WHERE t > now() - interval '1 minute' GROUP BY 1";
+        Positions earlier = tables.getPositions();
+        IntStream.range(0, 100).forEach(_ -> insertRows());
+        saveRefreshedView(panel, hasCostlyStep ? earlier : tables.getPositions());
+        restoreViews("log");
+        assertThat(checkOutcome(restarted, panel, Effort.EXISTING_VIEW)).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -152,7 +180,6 @@ class ViewRecoveryTest {
 
     private ViewRecovery restoreViews(String objectPrefix) {
         ViewRecovery recovery = enableRecovery(restarted, objectPrefix);
-        Set<Integer> shards = Set.copyOf(tables.getCut("orders").listShards());
         restarted.getCache().restoreViews(recovery, shards, _ -> true);
         return recovery;
     }
@@ -168,9 +195,26 @@ class ViewRecoveryTest {
                 .toList();
     }
 
+    /** The view starts at {@code firstPositions}, and steps to the newest ones. */
+    private void saveRefreshedView(String sql, Positions firstPositions) {
+        checkRefresh(previous, sql, NOW, firstPositions, Effort.LOAD_ROWS);
+        checkOutcome(previous, sql, Effort.LOAD_ROWS);
+        now = now.plusSeconds(1);
+        previousRecovery.saveViews();
+    }
+
+    private CacheOutcome checkOutcome(LocalWorker worker, String sql, Effort effort) {
+        return checkRefresh(worker, sql, NOW, tables.getPositions(), effort).getOutcome();
+    }
+
     private CacheResult checkRefresh(LocalWorker worker, long nowMicros, Effort effort) {
+        return checkRefresh(worker, PANEL, nowMicros, tables.getPositions(), effort);
+    }
+
+    private CacheResult checkRefresh(
+            LocalWorker worker, String sql, long nowMicros, Positions positions, Effort effort) {
         List<CacheResult> results = new ArrayList<>();
-        tables.checkQuery(PANEL, nowMicros, tables.getPositions(), (cut, fragment) -> {
+        tables.checkQuery(sql, nowMicros, positions, (cut, fragment) -> {
             results.add(worker.handleRequest(new CacheRequest.Refresh(cut, fragment, effort, null)));
             return results.getLast().hasOutput() ? results.getLast().batches() : tables.scanTable(cut, fragment);
         });
