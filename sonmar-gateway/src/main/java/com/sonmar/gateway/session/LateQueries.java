@@ -27,6 +27,9 @@ final class LateQueries {
     /** With fewer answers for each arrival, the queries wait for a node and not for CPU time. */
     private static final double MIN_ANSWERED_FRACTION = 0.25;
 
+    /** Once the late queries hold all of the clients' connections, each answer causes one arrival. So the rate before the backlog counts too. */
+    private static final double MIN_FRACTION_OF_CALM_RATE = 0.1;
+
     /** A newer shape may be part of a cold start, whose backlog ends by itself. */
     private static final long MIN_SHAPE_AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -37,6 +40,7 @@ final class LateQueries {
     private int refusalCount;
     private int lateCount;
     private double peakLateCount;
+    private double calmArrivalRate;
     private int congestedWindowCount;
     private int calmWindowCount;
 
@@ -51,6 +55,7 @@ final class LateQueries {
             return false;
         }
         if (lateCount + refusalCount / windowCount < MAX_LATE_COUNT) {
+            calmArrivalRate = Math.max(PEAK_DECAY_FACTOR * calmArrivalRate, (double) arrivalCount / windowCount);
             calmWindowCount = (int) Math.min(calmWindowCount + windowCount, MIN_CONGESTED_WINDOW_COUNT);
             if (calmWindowCount == MIN_CONGESTED_WINDOW_COUNT) {
                 congestedWindowCount = 0;
@@ -60,7 +65,8 @@ final class LateQueries {
             calmWindowCount = 0;
             peakLateCount = Math.max(PEAK_DECAY_FACTOR * peakLateCount, lateCount);
             if (lateCount >= MIN_FRACTION_OF_PEAK * peakLateCount
-                    && answerCount > MIN_ANSWERED_FRACTION * arrivalCount) {
+                    && answerCount > MIN_ANSWERED_FRACTION * arrivalCount
+ && answerCount > MIN_FRACTION_OF_CALM_RATE * calmArrivalRate) {
                 congestedWindowCount = Math.min(congestedWindowCount + 1, MIN_CONGESTED_WINDOW_COUNT);
             }
         }

@@ -68,6 +68,20 @@ class LoadShedderTest {
         assertThat(runLoad(30, 1, CAPACITY)).isEqualTo(new Counts(50_000, 0));
     }
 
+    /** The clients' pools are full, so a query arrives only after one of the few answers. */
+    @Test
+    void backlogOfAnOutageIsNotRefusedIfItHoldsAllConnections() {
+        runLoad(70, 1, CAPACITY);
+        runLoad(1, 1, 0);
+        for (int second = 0; second < 20; second++) {
+            backlog.removeLast().recordSuccess(PANEL_SHAPE);
+            assertThat(startQueries(List.of(PANEL_SHAPE))).isOne();
+            backlog.add(starvedTickets.remove());
+            runLoad(1, 0, 0);
+        }
+        assertThat(runLoad(10, 1, CAPACITY)).isEqualTo(new Counts(11_000, 0));
+    }
+
     @Test
     void coldStartIsRefusedOnlyAfterAMinute() {
         runLoad(1, 1, CAPACITY);
