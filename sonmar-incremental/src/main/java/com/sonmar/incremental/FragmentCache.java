@@ -207,6 +207,7 @@ public final class FragmentCache implements AutoCloseable {
         Futures.getResult(restoreEnd);
     }
 
+
     /** Ends the wait of requests for a restore. */
     public void skipRestore() {
         restoreEnd.complete(true);
@@ -222,8 +223,9 @@ public final class FragmentCache implements AutoCloseable {
         return views.sendViews(recipient, isSelected, committedPositions);
     }
 
-    /** See {@link SegmentStores#findRequiredTailStart}. */
+    /** See {@link SegmentStores#findRequiredTailStart}. It waits for the restore like a request, since the saved states decide that position. */
     public long findRequiredTailStart(long tableId, int shard) {
+        Futures.getResult(restoreEnd);
         return stores.findRequiredTailStart(tableId, shard);
     }
 

@@ -34,6 +34,7 @@ final class TailFollower implements Runnable {
     /** A segment store that still uses an older snapshot would rebuild a trimmed tail, while every refresh waits. */
     private final LongSupplier requiredStart;
 
+    private boolean hasAwaitedRequiredStart;
     private long lastCatchUpNanos = System.nanoTime();
 
     TailFollower(
@@ -70,6 +71,11 @@ final class TailFollower implements Runnable {
 
     /** Returns whether the log has grown. */
     private boolean followLog(TableEntry table) {
+        if (!hasAwaitedRequiredStart) {
+            // Restored views need an older tail, which includes the one that this follower would create.
+            requiredStart.getAsLong();
+            hasAwaitedRequiredStart = true;
+        }
         long coveredPosition = archive.loadCoverage(table).positions().get(shard);
         long now = System.nanoTime();
         retention.recordCoverage(coveredPosition, now);

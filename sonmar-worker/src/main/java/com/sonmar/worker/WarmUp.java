@@ -22,6 +22,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,15 +102,21 @@ record WarmUp(
                             .equals(context.self()));
         }
         cache.skipRestore();
+        boolean hasRestoredRows = hasOnlyNewPeers
+                && !cache.describeRows().isEmpty()
+                && workingSets.values().stream()
+                        .flatMap(workingSet -> workingSet.rows().stream())
+                        .allMatch(rows -> rows.times().isEmpty());
         boolean overflowsToDisk = !isTakeover.test(workingSets.keySet());
         Set<String> refusedTables = new ConcurrentSkipListSet<>();
         List<Runnable> loads = new ArrayList<>();
-        workingSets.values().stream()
+        // Peers that start together load what this worker has restored too. Waiting for that would leave all views to the first one.
+        Collection<WorkingSet> copiedSets = hasRestoredRows ? List.of() : workingSets.values();
+        copiedSets.stream()
                 .flatMap(workingSet -> workingSet.tailTableIds().stream())
                 .distinct()
                 .forEach(tableId -> loads.add(() -> loadTails(tableId, shards)));
-        workingSets
-                .values()
+        copiedSets
                 .forEach(workingSet -> workingSet
                         .rows()
                         .forEach(rows -> loads.add(() -> {

@@ -33,6 +33,8 @@ final class RefreshForecast {
     /** A bound follows the clock if the two have moved by the same time, within this. */
     private static final Duration MAX_BOUND_DRIFT = Duration.ofSeconds(2);
 
+    private static final Duration MIN_ABANDONED_TIME = Duration.ofSeconds(10);
+
     private final long[] intervalNanos = new long[INTERVAL_COUNT];
     private final long[] costs = new long[INTERVAL_COUNT];
     private long currentCost;
@@ -110,6 +112,14 @@ final class RefreshForecast {
         return count == 0
                 ? Long.MAX_VALUE
                 : Math.round((double) Arrays.stream(intervalNanos).sum() / count / TimeUnit.SECONDS.toNanos(1));
+    }
+
+    /** Returns false if the view's clients have probably gone: {@code idleTime} is over twice each recent interval, and {@link #MIN_ABANDONED_TIME}. */
+    synchronized boolean expectsRefresh(Duration idleTime) {
+        return idleTime.toNanos()
+                <= Math.max(
+                        MIN_ABANDONED_TIME.toNanos(),
+                        2 * Arrays.stream(intervalNanos).max().orElseThrow());
     }
 
     /** Returns the cost of the steps of {@code period} at the recent rate, in rows; 0 before the second refresh. */

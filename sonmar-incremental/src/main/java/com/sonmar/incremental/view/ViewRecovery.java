@@ -88,17 +88,21 @@ public final class ViewRecovery {
                 cutRetention.minus(SNAPSHOT_USE_PERIOD).toMillis());
     }
 
-    /** Saves the views that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: first those in use, and small ones. */
+    /** Saves the views in use that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: the smallest first. */
     public void saveViews() {
-        record Candidate(IncrementalView view, boolean isIdle, long sizeInBytes) {}
-        long nowNanos = System.nanoTime();
-        List<Candidate> candidates = views.listViews().stream()
+        record Candidate(IncrementalView view, long sizeInBytes) {}
+        List<IncrementalView> refreshed = views.listViews().stream()
                 .filter(view -> view.hasState() && view.getUsage() == IncrementalView.Usage.REFRESHED)
-                .map(view -> new Candidate(
-                        view,
-                        nowNanos - view.getLastUseNanos() > MAX_SAVED_STATE_AGE.toNanos(),
-                        view.getSizeInBytes()))
-                .sorted(Comparator.comparing(Candidate::isIdle).thenComparingLong(Candidate::sizeInBytes))
+                .toList();
+        // While the gateways are down, no view is refreshed, and none is abandoned.
+        long lastUseNanos = refreshed.stream()
+                .mapToLong(IncrementalView::getLastUseNanos)
+                .reduce((left, right) -> left - right > 0 ? left : right)
+                .orElse(0);
+        List<Candidate> candidates = refreshed.stream()
+                .filter(view -> view.getForecast().expectsRefresh(Duration.ofNanos(lastUseNanos - view.getLastUseNanos())))
+                .map(view -> new Candidate(view, view.getSizeInBytes()))
+                .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
                 .toList();
         try (MemoryBudget memory = pool.createBudget()) {
             MemoryBudget.Reservation reservation = memory.createReservation();
@@ -106,7 +110,7 @@ public final class ViewRecovery {
             long byteCount = 0;
             for (Candidate candidate : candidates) {
                 Cancellation.checkInterrupted();
-                if (describeView(candidate.view, candidate.isIdle).orElse(null) instanceof StoredView view) {
+                if (describeView(candidate.view).orElse(null) instanceof StoredView view) {
                     byteCount += view.getSizeInBytes();
                     if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()) {
                         break;
@@ -120,7 +124,7 @@ public final class ViewRecovery {
     }
 
     /** Without its state, a view is of use only if {@link RestoredViews#warmViews} should compute it before its next request. */
-    private Optional<StoredView> describeView(IncrementalView view, boolean isIdle) {
+    private Optional<StoredView> describeView(IncrementalView view) {
         if (snapshots.findNewestContent(view.getVersion().cut()).isEmpty()) {
             return Optional.empty();
         }
@@ -139,7 +143,7 @@ public final class ViewRecovery {
                 // The other views are saved, and this one in a later round.
             }
         }
-        return !isIdle && hasHistory(view)
+        return hasHistory(view)
                 ? Optional.of(encodeView(view.getVersion(), stepMillis, null))
                 : Optional.empty();
     }

@@ -260,10 +260,6 @@ public final class Views {
         return registry.listViews();
     }
 
-    CacheResult preloadRows(IncrementalView view) {
-        return stepper.preloadRows(view.getVersion());
-    }
-
     CacheResult preloadCells(IncrementalView view, Positions positions) {
         IncrementalView.Version last = view.getVersion();
         return snapshots

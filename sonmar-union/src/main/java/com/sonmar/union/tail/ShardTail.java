@@ -14,6 +14,7 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ public final class ShardTail {
     private volatile @Nullable TailWriter writer;
 
     private final AtomicBoolean hasLostBytes = new AtomicBoolean();
+    private final AtomicLong requestedEndPosition = new AtomicLong();
     private volatile TailView published;
     private volatile long openBytes;
     private volatile boolean isSealRequested;
@@ -89,6 +91,7 @@ public final class ShardTail {
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
         while (published.getEndPosition() < endPosition) {
+            requestedEndPosition.accumulateAndGet(endPosition, Math::max);
             Runnable read = () -> runLocked(lockedWriter -> reader.readRange(
                     published.getEndPosition(),
                     endPosition,
@@ -99,6 +102,11 @@ public final class ShardTail {
                             ? read
                             : () -> heapBudget.runReader(shard, log.getShardCount(), read));
         }
+    }
+
+    /** Returns whether a call of {@link #readUpTo} has asked for the entries from before {@code position} up to it, or further. */
+    boolean isRequestedAcross(long position) {
+        return published.getStartPosition() <= position && position <= requestedEndPosition.get();
     }
 
     /** Reads what is committed now, up to one reply's size, and returns whether the table has new changes. */

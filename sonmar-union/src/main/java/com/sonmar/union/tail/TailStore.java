@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.LogCoverage;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
@@ -12,6 +14,7 @@ import com.sonmar.log.LogReader;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -120,6 +123,9 @@ public final class TailStore {
         Key key = new Key(table.definition(), shard);
         Entry entry = findEntry(entriesByKey.getOrDefault(key, List.of()), startPosition);
         if (entry == null) {
+            entry = awaitOlderEntry(key, startPosition);
+        }
+        if (entry == null) {
             LogCoverage coverage = archive.loadCoverage(table);
             checkArgument(
                     coverage.positions().get(shard) == startPosition,
@@ -163,6 +169,20 @@ public final class TailStore {
                 .mapToLong(entry -> entry.tail.getView().getSealedChunkCount())
                 .summaryStatistics();
         heapBudget.setCounts(chunkCounts.getCount(), chunkCounts.getSum());
+    }
+
+    /** After a restart, the saved views need the tail of an older snapshot. One for each newer snapshot would read the same entries again. */
+    private @Nullable Entry awaitOlderEntry(Key key, long position) {
+        try {
+            entriesByKey.getOrDefault(key, List.of()).stream()
+                    .filter(entry -> entry.tail.isUsable() && entry.tail.isRequestedAcross(position))
+                    .max(Comparator.comparingLong(entry -> entry.tail.getView().getEndPosition()))
+                    .ifPresent(entry -> entry.tail.readUpTo(position));
+        } catch (SonmarException _) {
+            // The failure may concern only the older entries. Otherwise the new tail reports it.
+            Futures.checkInterrupted();
+        }
+        return findEntry(entriesByKey.getOrDefault(key, List.of()), position);
     }
 
     /** Prefers the tail that has read furthest, so that older ones fall idle. */
