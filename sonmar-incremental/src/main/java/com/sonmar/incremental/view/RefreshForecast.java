@@ -122,12 +122,6 @@ final class RefreshForecast {
                         2 * Arrays.stream(intervalNanos).max().orElseThrow());
     }
 
-    /** Returns the cost of the steps of {@code period} at the recent rate, in rows; 0 before the second refresh. */
-    synchronized long estimateCost(Duration period) {
-        long totalNanos = Arrays.stream(intervalNanos).sum();
-        return totalNanos == 0 ? 0 : (long) ((double) Arrays.stream(costs).sum() / totalNanos * period.toNanos());
-    }
-
     boolean isLast(Refresh refresh) {
         return lastRefresh instanceof Refresh last && last.sequence == refresh.sequence;
     }

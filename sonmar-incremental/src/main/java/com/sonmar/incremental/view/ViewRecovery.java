@@ -41,13 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class ViewRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRecovery.class);
 
-    /** A larger state of a recent window may cost more to save every time than to compute once. */
-    private static final long MAX_RECENT_STATE_BYTES = 64 << 10;
-
-    private static final long MAX_HISTORY_STATE_BYTES = 4 << 20;
-
-    /** A larger state is saved if it has no more bytes than its steps of this period read rows. */
-    private static final Duration STEP_COST_PERIOD = Duration.ofMinutes(1);
+    /** A refresh without a state waits for its whole window, and holds a connection meanwhile. So even cheap states are saved. */
+    private static final long MAX_STATE_BYTES = 32 << 20;
 
     /** An older state would make a restart read too much of the log. Views over history are stepped more often, also while idle. */
     private static final Duration MAX_SAVED_STATE_AGE = Duration.ofSeconds(45);
@@ -112,10 +107,10 @@ public final class ViewRecovery {
                 Cancellation.checkInterrupted();
                 if (describeView(candidate.view).orElse(null) instanceof StoredView view) {
                     byteCount += view.getSizeInBytes();
-                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()) {
+                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()
+                            || !reservation.tryResize(COPY_COUNT * byteCount, 1)) {
                         break;
                     }
-                    reservation.resize(COPY_COUNT * byteCount);
                     saved.add(view);
                 }
             }
@@ -130,10 +125,7 @@ public final class ViewRecovery {
         }
         Duration age = Duration.ofNanos(System.nanoTime() - view.getLastStepNanos());
         long stepMillis = store.getNowMillis() - age.toMillis();
-        long maxStateBytes = Math.max(
-                hasHistory(view) ? MAX_HISTORY_STATE_BYTES : MAX_RECENT_STATE_BYTES,
-                view.getForecast().estimateCost(STEP_COST_PERIOD));
-        if (age.compareTo(MAX_SAVED_STATE_AGE) < 0 && view.getSizeInBytes() - view.getPlanBytes() <= maxStateBytes) {
+        if (age.compareTo(MAX_SAVED_STATE_AGE) < 0 && view.getSizeInBytes() - view.getPlanBytes() <= MAX_STATE_BYTES) {
             try (MemoryBudget memory = pool.createBudget()) {
                 if (view.encodeState(memory).orElse(null)
                         instanceof IncrementalView.EncodedState(IncrementalView.Version encoded, byte[] states)) {

@@ -16,7 +16,6 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.Effort;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.view.CheckpointStore.Envelope;
-import com.sonmar.incremental.request.Positions;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
@@ -103,7 +102,7 @@ class ViewRecoveryTest {
     @Test
     void onlyAViewOverHistoryWithAnOldStateIsComputedBeforeItsFirstRequest() {
         String historyPanel = "SELECT store, count(*) FROM orders WHERE t > now() - interval '1 hour' GROUP BY 1";
-        saveRefreshedView(historyPanel, tables.getPositions());
+        saveRefreshedView(historyPanel);
         now = now.plus(Duration.ofMinutes(6));
         restoreViews("log");
         await().untilAsserted(() -> assertThat(checkOutcome(restarted, historyPanel, Effort.EXISTING_VIEW))
@@ -121,15 +120,22 @@ class ViewRecoveryTest {
                 .isEqualTo(CacheOutcome.FROM_SEGMENTS);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, REFRESHED", "false, COLD"})
-    void largeStateIsSavedOnlyIfItsStepsReadManyRows(boolean hasCostlyStep, CacheOutcome expected) {
-        String panel = "SELECT id % 3000, count(*), sum(amount) FROM orders WHERE t > now() - interval '1 minute' GROUP BY 1";
-        Positions earlier = tables.getPositions();
-        IntStream.range(0, 100).forEach(_ -> insertRows());
-        saveRefreshedView(panel, hasCostlyStep ? earlier : tables.getPositions());
+    @Test
+    void stateWithManyGroupsIsSaved() {
+        String panel = "SELECT id, count(*), sum(amount) FROM orders WHERE t > now() - interval '1 minute' GROUP BY 1";
+        IntStream.range(0, 20).forEach(_ -> insertRows());
+        saveRefreshedView(panel);
         restoreViews("log");
-        assertThat(checkOutcome(restarted, panel, Effort.EXISTING_VIEW)).isEqualTo(expected);
+        assertThat(checkOutcome(restarted, panel, Effort.EXISTING_VIEW)).isEqualTo(CacheOutcome.REFRESHED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 10, true", "5, 11, false", "300, 600, true", "300, 601, false"})
+    void viewIsAbandonedAfterTwoOfItsIntervals(int intervalSeconds, int idleSeconds, boolean expectsRefresh) {
+        RefreshForecast forecast = new RefreshForecast();
+        forecast.recordRefresh(tables.planView(PANEL, NOW), 0);
+        forecast.recordRefresh(tables.planView(PANEL, NOW), Duration.ofSeconds(intervalSeconds).toNanos());
+        assertThat(forecast.expectsRefresh(Duration.ofSeconds(idleSeconds))).isEqualTo(expectsRefresh);
     }
 
     @ParameterizedTest
@@ -195,26 +201,25 @@ class ViewRecoveryTest {
                 .toList();
     }
 
-    /** The view starts at {@code firstPositions}, and steps to the newest ones. */
-    private void saveRefreshedView(String sql, Positions firstPositions) {
-        checkRefresh(previous, sql, NOW, firstPositions, Effort.LOAD_ROWS);
+    private void saveRefreshedView(String sql) {
+        checkOutcome(previous, sql, Effort.LOAD_ROWS);
         checkOutcome(previous, sql, Effort.LOAD_ROWS);
         now = now.plusSeconds(1);
         previousRecovery.saveViews();
     }
 
     private CacheOutcome checkOutcome(LocalWorker worker, String sql, Effort effort) {
-        return checkRefresh(worker, sql, NOW, tables.getPositions(), effort).getOutcome();
+        return checkRefresh(worker, sql, NOW, effort).getOutcome();
     }
 
     private CacheResult checkRefresh(LocalWorker worker, long nowMicros, Effort effort) {
-        return checkRefresh(worker, PANEL, nowMicros, tables.getPositions(), effort);
+        return checkRefresh(worker, PANEL, nowMicros, effort);
     }
 
     private CacheResult checkRefresh(
-            LocalWorker worker, String sql, long nowMicros, Positions positions, Effort effort) {
+            LocalWorker worker, String sql, long nowMicros, Effort effort) {
         List<CacheResult> results = new ArrayList<>();
-        tables.checkQuery(sql, nowMicros, positions, (cut, fragment) -> {
+        tables.checkQuery(sql, nowMicros, tables.getPositions(), (cut, fragment) -> {
             results.add(worker.handleRequest(new CacheRequest.Refresh(cut, fragment, effort, null)));
             return results.getLast().hasOutput() ? results.getLast().batches() : tables.scanTable(cut, fragment);
         });

@@ -27,6 +27,7 @@ import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.RowChanges;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +42,7 @@ class TailStoreTest {
     private static final TableEntry NEWER = new TableEntry(TABLE, List.of(2L), null, false);
 
     private final InMemoryLogClient log = new InMemoryLogClient(1);
-    private final ObjectStore unusedStore = new ObjectStore(Settings.DEFAULTS);
+    private final ObjectStore unusedStore = new ObjectStore(new Settings(Map.of("object-store.endpoints", "http://unused.invalid")));
     private long firstReadablePosition = 2;
     private int readEntryCount;
     private TailStore tails;
