@@ -42,6 +42,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +83,7 @@ public final class FragmentCache implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final TableSnapshots snapshots;
     private volatile CompletableFuture<Boolean> restoreEnd = CompletableFuture.completedFuture(true);
+    private volatile CompletableFuture<?> reloadEnd = CompletableFuture.completedFuture(true);
     private volatile long stateBytes;
 
     public FragmentCache(
@@ -189,11 +191,11 @@ public final class FragmentCache implements AutoCloseable {
             try {
                 ViewRecovery.SavedViews saved = recovery.readViews(isOwned);
                 saved.listOldestCuts().forEach(cut -> stores.openStoresAtCut(cut, shards));
-                for (ResidentRows rows : saved.listRows()) {
-                    // Every step waits for the changes, which a description without times reads at once.
-                    threads.execute(() -> reloadRows(rows.withTimes(TimeRanges.NONE), shards));
-                    threads.execute(() -> reloadRows(rows, shards));
-                }
+                // Every step waits for the changes, which a description without times reads at once.
+                reloadEnd = CompletableFuture.allOf(saved.listRows().stream()
+                        .flatMap(rows -> Stream.of(rows.withTimes(TimeRanges.NONE), rows))
+                        .map(rows -> CompletableFuture.runAsync(() -> reloadRows(rows, shards), threads))
+                        .toArray(CompletableFuture<?>[]::new));
                 ViewRecovery.RestoredViews restored = saved.restoreViews();
                 skipRestore();
                 threads.execute(() -> restored.preloadCells(committedPositions));
@@ -207,6 +209,16 @@ public final class FragmentCache implements AutoCloseable {
         Futures.getResult(restoreEnd);
     }
 
+
+    /** Returns whether the rows of the saved views are still loading. */
+    public boolean isReloading() {
+        return !reloadEnd.isDone();
+    }
+
+    /** Returns once {@link #isReloading} is false. */
+    public void awaitReload() {
+        Futures.getResult(reloadEnd.handle((_, _) -> true));
+    }
 
     /** Ends the wait of requests for a restore. */
     public void skipRestore() {

@@ -22,7 +22,6 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +60,11 @@ record WarmUp(
     private static final Set<SqlState> TRANSIENT_STATES =
             Set.of(SqlState.IO_ERROR, SqlState.CANNOT_CONNECT_NOW, SqlState.SYSTEM_ERROR);
 
-    /** Returns the input of another worker's warm-up. */
+    /** Returns the input of another worker's warm-up. While this one loads the saved views' rows, it has nothing that the other cannot restore. */
     WorkingSet describeWorkingSet() {
+        if (cache.isReloading()) {
+            return new WorkingSet(List.of(), List.of(), true);
+        }
         return new WorkingSet(
                 cache.describeRows(),
                 context.metadata().getCatalogStore().getCached().getTables().stream()
@@ -73,6 +75,9 @@ record WarmUp(
     }
 
     int sendViews(ViewTransfer transfer) {
+        if (cache.isReloading()) {
+            return 0;
+        }
         return cache.sendViews(
                 transfer.recipient(),
                 placementKey -> ServingGroup.findPlannedViewOwner(placementKey, transfer.plannedMembers())
@@ -102,21 +107,15 @@ record WarmUp(
                             .equals(context.self()));
         }
         cache.skipRestore();
-        boolean hasRestoredRows = hasOnlyNewPeers
-                && !cache.describeRows().isEmpty()
-                && workingSets.values().stream()
-                        .flatMap(workingSet -> workingSet.rows().stream())
-                        .allMatch(rows -> rows.times().isEmpty());
         boolean overflowsToDisk = !isTakeover.test(workingSets.keySet());
         Set<String> refusedTables = new ConcurrentSkipListSet<>();
         List<Runnable> loads = new ArrayList<>();
-        // Peers that start together load what this worker has restored too. Waiting for that would leave all views to the first one.
-        Collection<WorkingSet> copiedSets = hasRestoredRows ? List.of() : workingSets.values();
-        copiedSets.stream()
+        workingSets.values().stream()
                 .flatMap(workingSet -> workingSet.tailTableIds().stream())
                 .distinct()
                 .forEach(tableId -> loads.add(() -> loadTails(tableId, shards)));
-        copiedSets
+        workingSets
+                .values()
                 .forEach(workingSet -> workingSet
                         .rows()
                         .forEach(rows -> loads.add(() -> {
@@ -134,6 +133,10 @@ record WarmUp(
                     new TreeSet<>(shards),
                     refusedTables);
             return false;
+        }
+        if (workingSets.values().stream().anyMatch(workingSet -> !workingSet.rows().isEmpty())) {
+            // The next worker of a rolling restart copies from this one.
+            cache.awaitReload();
         }
         // The views come last, so that their first steps are short.
         int viewCount = callPeers(
