@@ -172,7 +172,8 @@ public final class FragmentCache implements AutoCloseable {
      * {@link #LISTING_TIMEOUT} if the object store is silent.
      */
     public ViewRecovery enableRecovery(CheckpointStore store, Duration cutRetention) {
-        ViewRecovery recovery = new ViewRecovery(views, stores::describeRows, snapshots, runningMemory, store, cutRetention);
+        ViewRecovery recovery =
+                new ViewRecovery(views, stores::describeRows, snapshots, runningMemory, store, cutRetention);
         restoreEnd = new CompletableFuture<Boolean>()
                 .completeOnTimeout(false, RESTORE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.delayedExecutor(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
@@ -199,6 +200,7 @@ public final class FragmentCache implements AutoCloseable {
                 ViewRecovery.RestoredViews restored = saved.restoreViews();
                 skipRestore();
                 threads.execute(() -> restored.preloadCells(committedPositions));
+                awaitReload();
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {
                 LOGGER.warn("Some saved views are not restored: {}", e.getMessage());
@@ -208,7 +210,6 @@ public final class FragmentCache implements AutoCloseable {
         });
         Futures.getResult(restoreEnd);
     }
-
 
     /** Returns whether the rows of the saved views are still loading. */
     public boolean isReloading() {

@@ -134,7 +134,8 @@ record WarmUp(
                     refusedTables);
             return false;
         }
-        if (workingSets.values().stream().anyMatch(workingSet -> !workingSet.rows().isEmpty())) {
+        if (workingSets.values().stream()
+                .anyMatch(workingSet -> !workingSet.rows().isEmpty())) {
             // The next worker of a rolling restart copies from this one.
             cache.awaitReload();
         }

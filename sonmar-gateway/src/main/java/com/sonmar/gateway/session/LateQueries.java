@@ -66,7 +66,7 @@ final class LateQueries {
             peakLateCount = Math.max(PEAK_DECAY_FACTOR * peakLateCount, lateCount);
             if (lateCount >= MIN_FRACTION_OF_PEAK * peakLateCount
                     && answerCount > MIN_ANSWERED_FRACTION * arrivalCount
- && answerCount > MIN_FRACTION_OF_CALM_RATE * calmArrivalRate) {
+                    && answerCount > MIN_FRACTION_OF_CALM_RATE * calmArrivalRate) {
                 congestedWindowCount = Math.min(congestedWindowCount + 1, MIN_CONGESTED_WINDOW_COUNT);
             }
         }

@@ -10,11 +10,7 @@ import java.util.Map;
  * @param filterBitmaps the statistics that choose the cluster column, by field ID
  */
 public record ResidentRows(
-        TableCut cut,
-        TimeRanges times,
-        Map<Integer, Long> agesByColumn,
-        long now,
-        Map<Integer, long[]> filterBitmaps) {
+        TableCut cut, TimeRanges times, Map<Integer, Long> agesByColumn, long now, Map<Integer, long[]> filterBitmaps) {
     public ResidentRows withTimes(TimeRanges newTimes) {
         return new ResidentRows(cut, newTimes, agesByColumn, now, filterBitmaps);
     }

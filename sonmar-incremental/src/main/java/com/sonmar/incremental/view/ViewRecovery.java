@@ -6,6 +6,7 @@ import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.plan.PreparedPanel;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -21,16 +22,15 @@ import com.sonmar.incremental.view.CheckpointStore.StoredView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.execution.memory.PoolExhaustedException;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +95,8 @@ public final class ViewRecovery {
                 .reduce((left, right) -> left - right > 0 ? left : right)
                 .orElse(0);
         List<Candidate> candidates = refreshed.stream()
-                .filter(view -> view.getForecast().expectsRefresh(Duration.ofNanos(lastUseNanos - view.getLastUseNanos())))
+                .filter(view ->
+                        view.getForecast().expectsRefresh(Duration.ofNanos(lastUseNanos - view.getLastUseNanos())))
                 .map(view -> new Candidate(view, view.getSizeInBytes()))
                 .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
                 .toList();
@@ -135,9 +136,7 @@ public final class ViewRecovery {
                 // The other views are saved, and this one in a later round.
             }
         }
-        return hasHistory(view)
-                ? Optional.of(encodeView(view.getVersion(), stepMillis, null))
-                : Optional.empty();
+        return hasHistory(view) ? Optional.of(encodeView(view.getVersion(), stepMillis, null)) : Optional.empty();
     }
 
     private static StoredView encodeView(IncrementalView.Version version, long stepMillis, byte @Nullable [] states) {
@@ -188,12 +187,12 @@ public final class ViewRecovery {
 
         /** Adds the views to the worker's. */
         public RestoredViews restoreViews() {
-            List<IncrementalView> restored = TaskGroup.mapConcurrently(
-                            ownedViews, Runtime.getRuntime().availableProcessors(), this::restoreView)
-                    .stream()
-                    .flatMap(Optional::stream)
-                    .distinct()
-                    .toList();
+            List<IncrementalView> restored =
+                    TaskGroup.mapConcurrently(ownedViews, Runtime.getRuntime().availableProcessors(), this::restoreView)
+                            .stream()
+                            .flatMap(Optional::stream)
+                            .distinct()
+                            .toList();
             if (!restored.isEmpty()) {
                 LOGGER.info(
                         "Restored {} views, {} of them with their states",
@@ -245,6 +244,7 @@ public final class ViewRecovery {
     /** The restored views over history. The others cost least if their requests step or compute them. */
     public final class RestoredViews {
         private final List<IncrementalView> restored;
+        private final long restoreNanos = System.nanoTime();
 
         private RestoredViews(List<IncrementalView> restored) {
             this.restored = restored;
@@ -257,12 +257,14 @@ public final class ViewRecovery {
                     view -> views.preloadCells(view, committedPositions.get()));
         }
 
-        /** Steps the views before the changes since their states are freed, and then computes the missing states. */
+        /**
+         * Steps the views that no refresh or checkpoint has moved since the restore, before the changes since their states are freed. It then
+         * computes the missing states. An early call would step the views of other groups too, and send them checkpoints of old windows.
+         */
         public void warmViews(Supplier<Positions> committedPositions) {
-            long startNanos = System.nanoTime();
             forEachView(
                     restored,
-                    view -> view.hasState() && view.getLastStepNanos() - startNanos < 0
+                    view -> view.hasState() && view.getLastStepNanos() - restoreNanos <= 0
                             ? views.stepIdleView(view, committedPositions.get())
                             : CacheResult.of(CacheOutcome.REFRESHED));
             forEachView(

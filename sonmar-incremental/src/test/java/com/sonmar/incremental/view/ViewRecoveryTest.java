@@ -16,8 +16,6 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.Effort;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.view.CheckpointStore.Envelope;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,12 +25,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second cache stands for the restarted process. Tiering has passed the saved state's positions by then. */
@@ -134,7 +134,8 @@ class ViewRecoveryTest {
     void viewIsAbandonedAfterTwoOfItsIntervals(int intervalSeconds, int idleSeconds, boolean expectsRefresh) {
         RefreshForecast forecast = new RefreshForecast();
         forecast.recordRefresh(tables.planView(PANEL, NOW), 0);
-        forecast.recordRefresh(tables.planView(PANEL, NOW), Duration.ofSeconds(intervalSeconds).toNanos());
+        forecast.recordRefresh(
+                tables.planView(PANEL, NOW), Duration.ofSeconds(intervalSeconds).toNanos());
         assertThat(forecast.expectsRefresh(Duration.ofSeconds(idleSeconds))).isEqualTo(expectsRefresh);
     }
 
@@ -216,8 +217,7 @@ class ViewRecoveryTest {
         return checkRefresh(worker, PANEL, nowMicros, effort);
     }
 
-    private CacheResult checkRefresh(
-            LocalWorker worker, String sql, long nowMicros, Effort effort) {
+    private CacheResult checkRefresh(LocalWorker worker, String sql, long nowMicros, Effort effort) {
         List<CacheResult> results = new ArrayList<>();
         tables.checkQuery(sql, nowMicros, tables.getPositions(), (cut, fragment) -> {
             results.add(worker.handleRequest(new CacheRequest.Refresh(cut, fragment, effort, null)));

@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.union.LogRange;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.settings.Settings;
 import com.sonmar.common.type.DataType;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.InMemoryLogClient;
@@ -23,16 +20,18 @@ import com.sonmar.log.LogPart;
 import com.sonmar.log.LogReader;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
-import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.RowChanges;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.LogRange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import com.sonmar.common.settings.Settings;
-import com.sonmar.metadata.TableEntry;
 
 /** The read of an older snapshot's tail has failed before it reached the newer snapshot, and so stands for one that is still running. */
 class TailStoreTest {
@@ -42,7 +41,8 @@ class TailStoreTest {
     private static final TableEntry NEWER = new TableEntry(TABLE, List.of(2L), null, false);
 
     private final InMemoryLogClient log = new InMemoryLogClient(1);
-    private final ObjectStore unusedStore = new ObjectStore(new Settings(Map.of("object-store.endpoints", "http://unused.invalid")));
+    private final ObjectStore unusedStore =
+            new ObjectStore(new Settings(Map.of("object-store.endpoints", "http://unused.invalid")));
     private long firstReadablePosition = 2;
     private int readEntryCount;
     private TailStore tails;
@@ -73,7 +73,8 @@ class TailStoreTest {
     void requestOlderTail(@TempDir Path spillDirectory) {
         byte[] payload = new RowChanges(Batch.of(LongVector.of(7L)), new int[1], null).encode(TABLE);
         IntStream.range(0, 4).forEach(_ -> log.commitParts(1, new LogPart(0, TABLE.id(), 1, payload)));
-        tails = new TailStore(new CountingLog(), new Archive(unusedStore), new SpillableMemory(1 << 26, spillDirectory));
+        tails = new TailStore(
+                new CountingLog(), new Archive(unusedStore), new SpillableMemory(1 << 26, spillDirectory));
         assertThatThrownBy(() -> tails.getView(OLDER, new LogRange(0, 0, 4))).isInstanceOf(SonmarException.class);
     }
 
