@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.sonmar.log.TableLogReader;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.sonmar.archive.Archive;
@@ -92,7 +93,7 @@ public final class TieringNode implements RoleService {
         context = new TieringContext(
                 settings,
                 node.metadata(),
-                new OffloadingLogClient(log, offloadStore),
+                new OffloadingLogClient(log, offloadStore, TableLogReader.BACKGROUND_READ_BYTES),
                 offloadStore,
                 backups,
                 storeVerifier,

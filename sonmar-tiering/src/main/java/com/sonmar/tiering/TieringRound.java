@@ -217,11 +217,7 @@ final class TieringRound {
     /** Adds the changes of {@code range} to {@code blocks} until they reach {@code maxRowCount} or {@code maxByteCount}, and returns the position reached. */
     private long readBlocks(LogRange range, long maxRowCount, long maxByteCount, List<ChangeBlock> blocks) {
         ChangeBlockWriter writer = new ChangeBlockWriter(table, offsets, context.memory());
-        TableLogReader reader = new TableLogReader(
-                context.log(),
-                table.id(),
-                range.shard(),
-                spreadPeriod.isZero() ? TableLogReader.MAX_READ_BYTES : TableLogReader.BACKGROUND_READ_BYTES);
+        TableLogReader reader = new TableLogReader(context.log(), table.id(), range.shard());
         try {
             readPermits.acquire();
         } catch (InterruptedException e) {

@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.sonmar.log.TableLogReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -162,6 +163,23 @@ class TieringNodeTest {
                 .as("the last round is small, so its file may mix shards")
                 .contains(shard)
                 .isSubsetOf(shard, ArchiveFile.ANY_SHARD);
+    }
+
+    @Test
+    void roundAtFullSpeedAsksLogNodesForSmallReplies() {
+        fixture = new TieringFixture(directory, Map.of());
+        fixture.stopNode("tiering-1");
+        AtomicInteger maxReadBytes = new AtomicInteger();
+        fixture.startTieringNode(
+                "tiering-2",
+                fixture.interceptCalls(
+                        "read", arguments -> maxReadBytes.accumulateAndGet(((ReadRequest) arguments[0]).maxBytes(), Math::max)));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        appendEvents(table, 0, 100);
+
+        fixture.tierTable(table);
+
+        assertThat(maxReadBytes).hasValue(TableLogReader.BACKGROUND_READ_BYTES);
     }
 
     @Test

@@ -25,12 +25,20 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** The whole log: what {@code walClient} reports as trimmed is read from {@code offloadStore}. */
-public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore) implements LogClient {
+/**
+ * The whole log: what {@code walClient} reports as trimmed is read from {@code offloadStore}.
+ *
+ * @param maxWalReadBytes limits the size of a {@link #read} from a log node, but not of one from the store
+ */
+public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore, int maxWalReadBytes) implements LogClient {
+    public OffloadingLogClient(LogClient walClient, OffloadStore offloadStore) {
+        this(walClient, offloadStore, Integer.MAX_VALUE);
+    }
+
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         return walClient
-                .read(request)
+                .read(new ReadRequest(request.shard(), request.fromPosition(), request.tableId(), Math.min(request.maxBytes(), maxWalReadBytes), request.maxWait()))
                 .exceptionallyAsync(failure -> readOffloadedEntries(request, failure), Thread::startVirtualThread);
     }
 
