@@ -1,6 +1,5 @@
 package com.sonmar.tiering;
 
-import com.sonmar.log.TableLogReader;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.sonmar.archive.Archive;
@@ -18,6 +17,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.OffloadingLogClient;

@@ -45,8 +45,10 @@ class OffloadStoreTest {
                 long start = random.nextInt(100);
                 List<DataEntry> actualEntries = new ArrayList<>();
                 for (long position = start; position < ENTRY_COUNT; ) {
+                    // The first read takes several requests.
+                    int maxBytes = position == start ? 15 * MAX_READ_BYTES : MAX_READ_BYTES;
                     ReadResult result =
-                            store.readEntries(new ReadRequest(0, position, tableId, MAX_READ_BYTES, Duration.ZERO));
+                            store.readEntries(new ReadRequest(0, position, tableId, maxBytes, Duration.ZERO));
                     assertThat(result.nextPosition()).isGreaterThan(position);
                     actualEntries.addAll(result.entries());
                     position = result.nextPosition();

@@ -1,6 +1,5 @@
 package com.sonmar.tiering;
 
-import com.sonmar.log.TableLogReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +25,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.CatalogEdit;
@@ -173,7 +173,9 @@ class TieringNodeTest {
         fixture.startTieringNode(
                 "tiering-2",
                 fixture.interceptCalls(
-                        "read", arguments -> maxReadBytes.accumulateAndGet(((ReadRequest) arguments[0]).maxBytes(), Math::max)));
+                        "read",
+                        arguments ->
+                                maxReadBytes.accumulateAndGet(((ReadRequest) arguments[0]).maxBytes(), Math::max)));
         TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
         appendEvents(table, 0, 100);
 

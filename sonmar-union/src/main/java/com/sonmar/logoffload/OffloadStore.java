@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verify;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
@@ -64,6 +65,9 @@ public final class OffloadStore {
 
     /** A read fetches whole blocks, so it exceeds its requested size by about this much for each table. */
     private static final int BLOCK_BYTES = 128 << 10;
+
+    /** A longer range is fetched with concurrent requests, since one connection is slower than a reader. */
+    private static final int BLOCKS_PER_REQUEST = 8;
 
     private final ObjectStore store;
     private final String rootLocation;
@@ -399,8 +403,14 @@ public final class OffloadStore {
                     .add(block);
             byteCount += block.endOffset() - block.startOffset();
         }
-        List<BlockEntries> contents = blocksByTable.values().stream()
-                .flatMap(blocks -> readBlocks(range, blocks))
+        List<BlockEntries> contents = TaskGroup.mapConcurrently(
+                        blocksByTable.values().stream()
+                                .flatMap(blocks -> Lists.partition(blocks, BLOCKS_PER_REQUEST).stream())
+                                .toList(),
+                        REQUEST_PARALLELISM,
+                        blocks -> readBlocks(range, blocks).toList())
+                .stream()
+                .flatMap(List::stream)
                 .toList();
         end = contents.stream()
                 .flatMap(block -> block.removedPositions().stream())

@@ -30,7 +30,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param maxWalReadBytes limits the size of a {@link #read} from a log node, but not of one from the store
  */
-public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore, int maxWalReadBytes) implements LogClient {
+public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore, int maxWalReadBytes)
+        implements LogClient {
     public OffloadingLogClient(LogClient walClient, OffloadStore offloadStore) {
         this(walClient, offloadStore, Integer.MAX_VALUE);
     }
@@ -38,7 +39,12 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         return walClient
-                .read(new ReadRequest(request.shard(), request.fromPosition(), request.tableId(), Math.min(request.maxBytes(), maxWalReadBytes), request.maxWait()))
+                .read(new ReadRequest(
+                        request.shard(),
+                        request.fromPosition(),
+                        request.tableId(),
+                        Math.min(request.maxBytes(), maxWalReadBytes),
+                        request.maxWait()))
                 .exceptionallyAsync(failure -> readOffloadedEntries(request, failure), Thread::startVirtualThread);
     }
 
