@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.execution.fragment.FragmentExecutor;
@@ -30,7 +31,9 @@ final class DeltaScans {
         private final boolean isRemoval;
         private final PreparedScan prepared;
         private final List<Scan> scans;
+        private final long cost;
         private final FragmentExecutor rowExecutor;
+        private final @Nullable RowCounter counter;
 
         /** Null until a scan has cells. */
         private @Nullable FragmentExecutor cellExecutor;
@@ -39,7 +42,20 @@ final class DeltaScans {
             this.isRemoval = isRemoval;
             this.prepared = prepared;
             this.scans = scans;
+            cost = scans.stream().mapToLong(Scan::cost).sum();
             rowExecutor = prepared.createRowExecutor(memory);
+            counter = RowCounter.create(prepared, Lists.transform(scans, scan -> scan.read.segment()), cost, memory);
+        }
+
+        long getTaskCost() {
+            return counter == null
+                    ? TASK_COST
+                    : Math.max(TASK_COST, (long) RowCounter.ROWS_PER_CODE * counter.getCodeCount());
+        }
+
+        void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
+            rowExecutor.borrowSink(
+                    counter instanceof RowCounter rowCounter ? sink -> rowCounter.borrowSink(sink, action) : action);
         }
 
         synchronized FragmentExecutor getCellExecutor() {
@@ -78,11 +94,9 @@ final class DeltaScans {
         List<Supplier<Long>> tasks = new ArrayList<>();
         long cost = 0;
         for (Pass pass : passes) {
-            Batching.divideByWeight(pass.scans, Scan::cost, TASK_COST)
+            Batching.divideByWeight(pass.scans, Scan::cost, pass.getTaskCost())
                     .forEach(part -> tasks.add(() -> runTask(pass, part)));
-            for (Scan scan : pass.scans) {
-                cost += scan.cost;
-            }
+            cost += pass.cost;
         }
         if (cost > MAX_SHORT_SCAN_COST && !allowsLongScans) {
             return CacheResult.of(CacheOutcome.COLD);
@@ -101,7 +115,7 @@ final class DeltaScans {
     /** Returns the result of {@link SegmentScanner#finishScan}. */
     private long runTask(Pass pass, List<Scan> scans) {
         long[] rowCount = {0};
-        WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.rowExecutor.borrowSink(sink -> {
+        WideStepPermits.PROCESS.runStep(() -> scheduler.borrowBuffers(buffers -> pass.borrowSink(sink -> {
             Consumer<EncodedBatch> cellSink =
                     cells -> pass.getCellExecutor().borrowSink(borrowed -> borrowed.accept(cells));
             RollupScanner rollups = new RollupScanner(
@@ -130,16 +144,24 @@ final class DeltaScans {
     private List<Batch> finishPasses(boolean isRemoval, MemoryBudget outputs) {
         MemoryBudget.Reservation reservation = outputs.createReservation();
         List<Batch> batches = new ArrayList<>();
+        Consumer<Batch> collector = batch -> {
+            reservation.grow(batch.getSizeInBytes());
+            batches.add(batch);
+        };
         Consumer<FragmentExecutor> finisher =
-                executor -> executor.finish(Runnable::run).forEach(batch -> {
-                    reservation.grow(batch.getSizeInBytes());
-                    batches.add(batch);
-                });
+                executor -> executor.finish(Runnable::run).forEach(collector);
         for (Pass pass : passes) {
             if (pass.isRemoval == isRemoval) {
                 finisher.accept(pass.rowExecutor);
                 if (pass.cellExecutor != null) {
                     finisher.accept(pass.cellExecutor);
+                }
+                if (pass.counter instanceof RowCounter counter && counter.hasRows()) {
+                    scheduler
+                            .runTasks(
+                                    (long) RowCounter.ROWS_PER_CODE * counter.getCodeCount(),
+                                    List.<Supplier<Batch>>of(counter::finishStates))
+                            .forEach(collector);
                 }
             }
         }

@@ -37,6 +37,10 @@ final class PreparedScan {
         scanPlan = Suppliers.memoize(() -> ScanPlan.create(fragment));
     }
 
+    Fragment getFragment() {
+        return fragment;
+    }
+
     TableDefinition getStoreTable() {
         return storeTable;
     }
