@@ -67,6 +67,7 @@ public final class FileSearcher {
     /** The indexes that some searches of one file have needed, which it keeps from being freed. Thread-safe. */
     public static final class Loads {
         private final AtomicReferenceArray<@Nullable CompletableFuture<RowGroupKeys>> loadsByRowGroup;
+        private volatile @Nullable KeyBloomFilter filter;
 
         private Loads(int rowGroupCount) {
             loadsByRowGroup = new AtomicReferenceArray<>(rowGroupCount);
@@ -80,7 +81,7 @@ public final class FileSearcher {
     /** Like {@link #matchKeys(KeyDigests, KeyLocator.MatchConsumer)}, without a cache lookup for the indexes that {@code loads} has. */
     public void matchKeys(KeyDigests keys, Loads loads, KeyLocator.MatchConsumer consumer) {
         ProbeBatch batch = new ProbeBatch(keys.size());
-        KeyBloomFilter filter = null;
+        KeyBloomFilter filter = loads.filter;
         for (int start = 0; start < keys.size(); start += ProbeBatch.CAPACITY) {
             batch.takeKeysWithin(keys, start, fileRange.min(), fileRange.max());
             if (batch.count == 0) {
@@ -88,6 +89,7 @@ public final class FileSearcher {
             }
             if (filter == null && needsFilter()) {
                 filter = cache.pollFilter(table, file, rowGroups);
+                loads.filter = filter;
             }
             if (filter != null) {
                 filter.retainCandidates(batch);

@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.LongBounds;
@@ -28,6 +29,12 @@ record OpenChunk(
     @Override
     public long getLastPosition() {
         return readLongs(POSITION_COLUMN)[getRowCount() - 1];
+    }
+
+    @Override
+    public int countRowsBefore(long position) {
+        long[] positions = readLongs(POSITION_COLUMN);
+        return BinarySearch.findPartitionPoint(0, getRowCount(), row -> positions[row] < position);
     }
 
     @Override
