@@ -113,7 +113,8 @@ final class ColumnReorderer {
             }
             replaceIndexes(ranks);
         }
-        if (nulls == null && sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES) {
+        boolean isSmall = sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES;
+        if (nulls == null && isSmall) {
             return packBlocks(start -> NarrowPacker.writeBytes(indexes, start, countBlockRows(start), sink), sorted);
         }
         return encodeBlocks(
@@ -124,7 +125,7 @@ final class ColumnReorderer {
                     }
                     VectorCodec.writeIndexes(sorted, createBlock(start), sink);
                 },
-                LongSummary.UNKNOWN);
+                isSmall ? new LongSummary(0, sorted.size() - 1L, true) : LongSummary.UNKNOWN);
     }
 
     private void replaceIndexes(byte[] newIndexes) {
