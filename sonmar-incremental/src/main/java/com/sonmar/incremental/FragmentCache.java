@@ -24,7 +24,6 @@ import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
 import com.sonmar.incremental.segment.StoreContext;
-import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.incremental.view.CheckpointStore;
 import com.sonmar.incremental.view.ViewRecovery;
 import com.sonmar.incremental.view.Views;
@@ -42,7 +41,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -192,9 +190,7 @@ public final class FragmentCache implements AutoCloseable {
             try {
                 ViewRecovery.SavedViews saved = recovery.readViews(isOwned);
                 saved.listOldestCuts().forEach(cut -> stores.openStoresAtCut(cut, shards));
-                // Every step waits for the changes, which a description without times reads at once.
                 reloadEnd = CompletableFuture.allOf(saved.listRows().stream()
-                        .flatMap(rows -> Stream.of(rows.withTimes(TimeRanges.NONE), rows))
                         .map(rows -> CompletableFuture.runAsync(() -> reloadRows(rows, shards), threads))
                         .toArray(CompletableFuture<?>[]::new));
                 ViewRecovery.RestoredViews restored = saved.restoreViews();
@@ -211,12 +207,12 @@ public final class FragmentCache implements AutoCloseable {
         Futures.getResult(restoreEnd);
     }
 
-    /** Returns whether the rows of the saved views are still loading. */
+    /** Returns whether the saved views or their rows are still loading. */
     public boolean isReloading() {
-        return !reloadEnd.isDone();
+        return !restoreEnd.isDone() || !reloadEnd.isDone();
     }
 
-    /** Returns once {@link #isReloading} is false. */
+    /** Returns once the rows of the restored views have loaded, or have failed to. */
     public void awaitReload() {
         Futures.getResult(reloadEnd.handle((_, _) -> true));
     }
