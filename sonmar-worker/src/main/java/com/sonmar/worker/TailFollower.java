@@ -73,7 +73,7 @@ final class TailFollower implements Runnable {
     private boolean followLog(TableEntry table) {
         if (!hasAwaitedRequiredStart) {
             // Restored views need an older tail, which includes the one that this follower would create.
-            requiredStart.getAsLong();
+            var _ = requiredStart.getAsLong();
             hasAwaitedRequiredStart = true;
         }
         long coveredPosition = archive.loadCoverage(table).positions().get(shard);

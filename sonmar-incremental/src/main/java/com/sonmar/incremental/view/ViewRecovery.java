@@ -250,7 +250,8 @@ public final class ViewRecovery {
                     ? TimeRanges.NONE
                     : TimeRanges.of(
                             start,
-                            LongMath.saturatedAdd(start, TimeColumn.fromDuration(view.cut().getDefinition(), shift)));
+                            LongMath.saturatedAdd(
+                                    start, TimeColumn.fromDuration(view.cut().getDefinition(), shift)));
         }
 
         private byte @Nullable [] getUsableStates(StoredView view) {

@@ -125,8 +125,12 @@ class ViewRecoveryTest {
     void trailingEdgeIsRequestedApartFromTheWindow() {
         List<ResidentRows> rows =
                 enableRecovery(restarted, "log").readViews(_ -> false).listRows();
-        assertThat(rows).extracting(part -> part.times().contains(NOW - 50 * SECOND)).containsExactly(false, true, true);
-        assertThat(rows).extracting(part -> part.times().contains(NOW + 600 * SECOND)).containsExactly(false, false, true);
+        assertThat(rows)
+                .extracting(part -> part.times().contains(NOW - 50 * SECOND))
+                .containsExactly(false, true, true);
+        assertThat(rows)
+                .extracting(part -> part.times().contains(NOW + 600 * SECOND))
+                .containsExactly(false, false, true);
     }
 
     @Test
