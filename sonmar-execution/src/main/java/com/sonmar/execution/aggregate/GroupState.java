@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one aggregate for one group, where the state has no fixed width. */
 interface GroupState {
     int MAX_COUNT_BYTES = Byte.BYTES + Long.BYTES;
+    int INITIAL_ENCODED_BYTES = 128;
 
     /** Adds the value of a row, which is not NULL. */
     void addValue(Vector values, int row);
@@ -44,10 +45,14 @@ interface GroupState {
 
     void writeState(ByteArrayDataOutput output);
 
-    default void appendState(VectorBuilder states) {
-        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+    default byte[] encodeState() {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput(INITIAL_ENCODED_BYTES);
         writeState(output);
-        byte[] bytes = output.toByteArray();
+        return output.toByteArray();
+    }
+
+    default void appendState(VectorBuilder states) {
+        byte[] bytes = encodeState();
         states.appendBytes(bytes, 0, bytes.length);
     }
 
