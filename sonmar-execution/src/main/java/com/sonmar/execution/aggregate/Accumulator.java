@@ -62,9 +62,6 @@ interface Accumulator {
         throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot subtract states");
     }
 
-    /** Makes later merges save memory at a cost in time, for states that outlive a query. */
-    default void preferCompactStates() {}
-
     List<DataType> getStateTypes();
 
     /** Returns a copy of the state columns. */

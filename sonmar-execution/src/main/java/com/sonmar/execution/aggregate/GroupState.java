@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** The state of one aggregate for one group, where the state has no fixed width. */
 interface GroupState {
     int MAX_COUNT_BYTES = Byte.BYTES + Long.BYTES;
-    int INITIAL_ENCODED_BYTES = 128;
 
     /** Adds the value of a row, which is not NULL. */
     void addValue(Vector values, int row);
@@ -45,14 +44,10 @@ interface GroupState {
 
     void writeState(ByteArrayDataOutput output);
 
-    default byte[] encodeState() {
-        ByteArrayDataOutput output = ByteStreams.newDataOutput(INITIAL_ENCODED_BYTES);
-        writeState(output);
-        return output.toByteArray();
-    }
-
     default void appendState(VectorBuilder states) {
-        byte[] bytes = encodeState();
+        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        writeState(output);
+        byte[] bytes = output.toByteArray();
         states.appendBytes(bytes, 0, bytes.length);
     }
 

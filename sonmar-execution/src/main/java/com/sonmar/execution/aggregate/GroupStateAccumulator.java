@@ -27,20 +27,11 @@ final class GroupStateAccumulator implements Accumulator {
 
     private static final long NEW_STATE_BYTES = 192;
 
-    /** With so many groups, most have few rows and rarely change. Their encoded state is one object, and a fraction of the size. */
-    private static final int MIN_COMPACT_GROUP_COUNT = 1 << 11;
-
-    private static final int MAX_ENCODED_BYTES = 256;
-    private static final int ARRAY_HEADER_BYTES = 16;
-
     private final Supplier<GroupState> stateFactory;
     private final Value emptyResult;
     private final DataType originalStateType;
     private final PendingValues pending = new PendingValues();
-    /** Each is a {@link GroupState}, or the bytes that one has written. */
-    private @Nullable Object[] states = {};
-
-    private boolean prefersCompactStates;
+    private @Nullable GroupState[] states = {};
     private int createdStateCount;
     private UnaryOperator<Vector> inputConversion = UnaryOperator.identity();
     private int groupCount;
@@ -91,11 +82,6 @@ final class GroupStateAccumulator implements Accumulator {
         pending.addValues(groups, values);
     }
 
-    @Override
-    public void preferCompactStates() {
-        prefersCompactStates = true;
-    }
-
     void updateState(int group, Consumer<GroupState> update) {
         GroupState state = getOrCreateState(group);
         long previousBytes = state.getSizeInBytes();
@@ -135,70 +121,32 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int[] groups, Batch batch, int firstColumn) {
-        combineStates(groups, batch, firstColumn, false);
+        combineStates(groups, batch, firstColumn, GroupState::mergeState);
     }
 
     @Override
     public void subtractStates(int[] groups, Batch batch, int firstColumn) {
-        combineStates(groups, batch, firstColumn, true);
+        combineStates(groups, batch, firstColumn, GroupState::subtractState);
     }
 
     private void combineStates(
-            int[] groups, Batch batch, int firstColumn, boolean isRemoval) {
+            int[] groups, Batch batch, int firstColumn, BiConsumer<GroupState, ByteBuffer> operation) {
         flushPendingValues();
         BinaryVector encoded = (BinaryVector) batch.getColumn(firstColumn);
         ByteBuffer input = ByteBuffer.wrap(encoded.data());
-        boolean isCompact = prefersCompactStates && groupCount >= MIN_COMPACT_GROUP_COUNT;
         for (int row = 0; row < encoded.size(); row++) {
-            if (encoded.isNull(row)) {
-                continue;
+            if (!encoded.isNull(row)) {
+                GroupState state = getOrCreateState(groups[row]);
+                long previousBytes = state.getSizeInBytes();
+                operation.accept(state, input.limit(encoded.getEnd(row)).position(encoded.getStart(row)));
+                if (state.isEmpty()) {
+                    states[groups[row]] = null;
+                    stateBytes -= previousBytes;
+                } else {
+                    stateBytes += state.getSizeInBytes() - previousBytes;
+                }
             }
-            int group = groups[row];
-            Object previous = states[group];
-            input.limit(encoded.getEnd(row)).position(encoded.getStart(row));
-            stateBytes -= measureState(previous);
-            createdStateCount += previous == null ? 1 : 0;
-            states[group] = isCompact && previous == null && !isRemoval && input.remaining() <= MAX_ENCODED_BYTES
-                    ? Arrays.copyOfRange(encoded.data(), input.position(), input.limit())
-                    : combineState(previous, input, isRemoval);
-            stateBytes += measureState(states[group]);
         }
-    }
-
-    /** Returns the new element of {@link #states}. An encoded state stays encoded while it is small. */
-    private @Nullable Object combineState(@Nullable Object previous, ByteBuffer input, boolean isRemoval) {
-        GroupState state = decodeState(previous);
-        if (isRemoval) {
-            state.subtractState(input);
-        } else {
-            state.mergeState(input);
-        }
-        if (state.isEmpty()) {
-            return null;
-        }
-        return previous instanceof byte[] && state.encodeState() instanceof byte[] bytes && bytes.length <= MAX_ENCODED_BYTES
-                ? bytes
-                : state;
-    }
-
-    /** Returns {@code stored} itself unless it is encoded or null. */
-    private GroupState decodeState(@Nullable Object stored) {
-        if (stored instanceof GroupState state) {
-            return state;
-        }
-        GroupState state = stateFactory.get();
-        if (stored instanceof byte[] bytes) {
-            state.mergeState(ByteBuffer.wrap(bytes));
-        }
-        return state;
-    }
-
-    private static long measureState(@Nullable Object stored) {
-        return switch (stored) {
-            case GroupState state -> state.getSizeInBytes();
-            case byte[] bytes -> ARRAY_HEADER_BYTES + bytes.length;
-            case null, default -> 0;
-        };
     }
 
     @Override
@@ -216,10 +164,11 @@ final class GroupStateAccumulator implements Accumulator {
         flushPendingValues();
         VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groups.length);
         for (int group : groups) {
-            switch (states[group]) {
-                case GroupState state -> state.appendState(encoded);
-                case byte[] bytes -> encoded.appendBytes(bytes, 0, bytes.length);
-                case null, default -> encoded.appendNull();
+            GroupState state = states[group];
+            if (state == null) {
+                encoded.appendNull();
+            } else {
+                state.appendState(encoded);
             }
         }
         return List.of(encoded.build());
@@ -230,7 +179,7 @@ final class GroupStateAccumulator implements Accumulator {
         flushPendingValues();
         VectorBuilder originals = new VectorBuilder(originalStateType, groups.length);
         for (int group : groups) {
-            GroupState state = states[group] == null ? null : decodeState(states[group]);
+            GroupState state = states[group];
             if (state == null) {
                 originals.appendNull();
             } else if (state.isKnown()) {
@@ -247,7 +196,8 @@ final class GroupStateAccumulator implements Accumulator {
         flushPendingValues();
         VectorBuilder results = new VectorBuilder(emptyResult.type(), groupCount);
         for (int group = 0; group < groupCount; group++) {
-            results.appendObject(states[group] == null ? emptyResult.object() : decodeState(states[group]).getResult());
+            GroupState state = states[group];
+            results.appendObject(state == null ? emptyResult.object() : state.getResult());
         }
         return results.build();
     }
@@ -261,14 +211,13 @@ final class GroupStateAccumulator implements Accumulator {
     }
 
     private GroupState getOrCreateState(int group) {
-        Object stored = states[group];
-        if (stored instanceof GroupState existing) {
-            return existing;
+        GroupState state = states[group];
+        if (state == null) {
+            state = stateFactory.get();
+            createdStateCount++;
+            states[group] = state;
+            stateBytes += state.getSizeInBytes();
         }
-        GroupState state = decodeState(stored);
-        createdStateCount += stored == null ? 1 : 0;
-        states[group] = state;
-        stateBytes += state.getSizeInBytes() - measureState(stored);
         return state;
     }
 }

@@ -50,7 +50,6 @@ public final class GroupTable {
     private int[] groups = {};
     private int groupCount;
     private int expectedGroupCount;
-    private boolean prefersCompactStates;
     private GroupIndex index;
 
     /** True while the first key has determined the others, as an ID does a name. They are then compared instead of hashed. */
@@ -166,15 +165,7 @@ public final class GroupTable {
     }
 
     GroupTable createTable(@Nullable KeyRange range) {
-        GroupTable created = new GroupTable(keyTypes, aggregates, range);
-        return prefersCompactStates ? created.preferCompactStates() : created;
-    }
-
-    /** Calls {@link Accumulator#preferCompactStates}, also for the tables that this one creates, and returns this table. */
-    GroupTable preferCompactStates() {
-        prefersCompactStates = true;
-        accumulators.forEach(Accumulator::preferCompactStates);
-        return this;
+        return new GroupTable(keyTypes, aggregates, range);
     }
 
     /** Returns the range of the keys of {@code selectedGroups}, if they take less memory as direct keys. */

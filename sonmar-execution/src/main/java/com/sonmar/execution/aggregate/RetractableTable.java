@@ -43,7 +43,7 @@ public final class RetractableTable {
         summary = aggregation.createSummary();
         rowCountIndex = aggregation.getRowCountIndex();
         isGlobal = aggregation.getOutput().groupKeys().isEmpty();
-        table = aggregation.createGroupTable().preferCompactStates();
+        table = aggregation.createGroupTable();
     }
 
     /**
