@@ -4,7 +4,6 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Immutable rows as columns. A batch may have rows and no columns. */
 public record Batch(List<Vector> columns, int rowCount) {
@@ -57,9 +56,14 @@ public record Batch(List<Vector> columns, int rowCount) {
 
     /** Returns the rows from {@code start} to {@code end}, exclusive. */
     public Batch slice(int start, int end) {
-        return start == 0 && end == rowCount
-                ? this
-                : select(IntStream.range(start, end).toArray(), end - start);
+        if (start == 0 && end == rowCount) {
+            return this;
+        }
+        int[] rows = new int[end - start];
+        for (int row = 0; row < rows.length; row++) {
+            rows[row] = start + row;
+        }
+        return select(rows, rows.length);
     }
 
     public Batch selectColumns(List<Integer> indexes) {

@@ -1,7 +1,6 @@
 package com.sonmar.execution.aggregate;
 
 import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import java.nio.ByteBuffer;
@@ -45,10 +44,7 @@ interface GroupState {
     void writeState(ByteArrayDataOutput output);
 
     default void appendState(VectorBuilder states) {
-        ByteArrayDataOutput output = ByteStreams.newDataOutput();
-        writeState(output);
-        byte[] bytes = output.toByteArray();
-        states.appendBytes(bytes, 0, bytes.length);
+        new StateWriter().appendState(this, states);
     }
 
     /** Like {@link #appendState}, but a counted form, which {@link #isKnown}, appends the state of the function that it replaces. */

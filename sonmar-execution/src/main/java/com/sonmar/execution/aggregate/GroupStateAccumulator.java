@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** An accumulator with one {@link GroupState} per group. The state column is bytea, and NULL for a group without values. */
 final class GroupStateAccumulator implements Accumulator {
     private static final int MIN_RANGE_LENGTH = 8;
-    private static final int MAX_PENDING_ROW_COUNT = 1 << 17;
+    private static final int MIN_FLUSHED_ROW_COUNT = 1 << 17;
+    private static final int MAX_PENDING_ROW_COUNT = 1 << 20;
+
+    /** Each flush misses the cache a few times for each group that has values. */
+    private static final long FLUSHED_ROWS_PER_GROUP = 10;
 
     /** Includes what the row will add to a state. */
     private static final long PENDING_ROW_BYTES = 32;
@@ -76,7 +80,8 @@ final class GroupStateAccumulator implements Accumulator {
             }
             return;
         }
-        if (pending.getRowCount() + values.size() > MAX_PENDING_ROW_COUNT) {
+        if (pending.getRowCount() + values.size()
+                > Math.clamp(FLUSHED_ROWS_PER_GROUP * groupCount, MIN_FLUSHED_ROW_COUNT, MAX_PENDING_ROW_COUNT)) {
             flushPendingValues();
         }
         pending.addValues(groups, values);
@@ -163,12 +168,13 @@ final class GroupStateAccumulator implements Accumulator {
     public List<Vector> selectStates(int[] groups) {
         flushPendingValues();
         VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groups.length);
+        StateWriter writer = new StateWriter();
         for (int group : groups) {
             GroupState state = states[group];
             if (state == null) {
                 encoded.appendNull();
             } else {
-                state.appendState(encoded);
+                writer.appendState(state, encoded);
             }
         }
         return List.of(encoded.build());

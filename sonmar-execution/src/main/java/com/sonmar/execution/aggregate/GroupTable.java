@@ -137,7 +137,9 @@ public final class GroupTable {
      * and {@code reserver} accepts the size of both tables; otherwise this one. Only {@link #getStates} and {@link StateSlices} can read it.
      */
     public GroupTable convertToDirectKeys(int maxSlotsPerGroup, LongPredicate reserver) {
+        // Copying states that are objects costs more than their index.
         if (directKeys != null
+                || accumulators.stream().anyMatch(GroupStateAccumulator.class::isInstance)
                 || !(findKeyRange(null) instanceof KeyRange range)
                 || range.keyCount() > (long) maxSlotsPerGroup * groupCount
                 || !reserver.test(getSizeInBytes() + estimateStateBytes(range.keyCount()))) {
