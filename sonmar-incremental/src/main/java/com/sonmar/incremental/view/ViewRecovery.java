@@ -2,12 +2,14 @@ package com.sonmar.incremental.view;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.codec.WireCodec;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
-import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.plan.PreparedPanel;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -106,22 +108,34 @@ public final class ViewRecovery {
                 .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
                 .toList();
         try (MemoryBudget memory = pool.createBudget()) {
-            MemoryBudget.Reservation reservation = memory.createReservation();
-            List<StoredView> saved = new ArrayList<>();
-            long byteCount = 0;
-            for (Candidate candidate : candidates) {
-                Cancellation.checkInterrupted();
-                if (describeView(candidate.view).orElse(null) instanceof StoredView view) {
-                    byteCount += view.getSizeInBytes();
-                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()
-                            || !reservation.tryResize(COPY_COUNT * byteCount, 1)) {
-                        break;
-                    }
-                    saved.add(view);
-                }
-            }
+            List<StoredView> saved =
+                    describeViews(Transforms.mapList(candidates, Candidate::view), memory.createReservation());
             store.writeViews(residentRows.get(), saved);
         }
+    }
+
+    /** Returns as many of the first {@code candidates} as the limit and the memory allow, and reserves their copies in {@code reservation}. */
+    private List<StoredView> describeViews(List<IncrementalView> candidates, MemoryBudget.Reservation reservation) {
+        List<StoredView> described = new ArrayList<>();
+        long byteCount = 0;
+        try {
+            for (IncrementalView candidate : candidates) {
+                Cancellation.checkInterrupted();
+                if (describeView(candidate).orElse(null) instanceof StoredView view) {
+                    byteCount += view.getSizeInBytes();
+                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()) {
+                        break;
+                    }
+                    reservation.resize(COPY_COUNT * byteCount);
+                    described.add(view);
+                }
+            }
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+        }
+        return described;
     }
 
     /** Without its state, a view is of use only if {@link RestoredViews#warmViews} should compute it before its next request. */
@@ -137,8 +151,6 @@ public final class ViewRecovery {
                         instanceof IncrementalView.EncodedState(IncrementalView.Version encoded, byte[] states)) {
                     return Optional.of(encodeView(encoded, stepMillis, states));
                 }
-            } catch (PoolExhaustedException _) {
-                // The other views are saved, and this one in a later round.
             }
         }
         return hasHistory(view) ? Optional.of(encodeView(view.getVersion(), stepMillis, null)) : Optional.empty();
