@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -50,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * Tiers, compacts and expires one table under one lease.
  *
  * <p>Tiering rounds and compaction passes take turns on a fair lock, and each has a bounded size. So neither starves
- * the other, and no deletion vector is ever aimed at a file that is being rewritten.
+ * the other, and no deletion vector is ever aimed at a file that is being rewritten. A round of an append-only table writes
+ * no deletion vector, so each step of its backlog runs a pass within its own turn.
  */
 final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableTask.class);
@@ -101,6 +103,9 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private long contentCommitVersion;
     /** A snapshot that needs no incremental compaction; 0 stands for none. */
     private long compactSnapshotId;
+
+    /** Whether the steps of a backlog run the incremental compaction. */
+    private volatile boolean isCompactingInRounds;
 
     private volatile long retentionDueNanos = System.nanoTime();
 
@@ -320,12 +325,16 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         // The head must have the columns of all entries up to the target, also those of a change that is still pending.
         context.metadata().getCatalogStore().readAtLeast(target.cut().barrierVersion());
         RoundResult result = RoundResult.BEHIND;
-        while (result == RoundResult.BEHIND) {
-            result = runOnHead(head -> runRound(head, target));
-            if (result == RoundResult.BEHIND) {
-                // The writes during a catch-up are the next backlog, whose steps need times too.
-                readFreshTarget();
+        try {
+            while (result == RoundResult.BEHIND) {
+                result = runOnHead(head -> runRound(head, target));
+                if (result == RoundResult.BEHIND) {
+                    // The writes during a catch-up are the next backlog, whose steps need times too.
+                    readFreshTarget();
+                }
             }
+        } finally {
+            isCompactingInRounds = false;
         }
         if (result == RoundResult.TRUNCATED) {
             Futures.getResult(context.log()
@@ -361,10 +370,13 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         List<Long> positions = endCut.positions();
         boolean isBehind = !positions.equals(target.cut().positions());
         Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
-        SnapshotChange.Tiering change =
-                remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount)
-                        ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind, balancer)
-                        : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
+        boolean isShared = remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount);
+        Supplier<SnapshotChange.Tiering> writer = () -> isShared
+                ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind, balancer)
+                : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
+        boolean compactsInRound = isBehind && !head.definition().isKeyed();
+        isCompactingInRounds = compactsInRound;
+        SnapshotChange.Tiering change = compactsInRound ? runBesideCompaction(head, writer) : writer.get();
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
         remainingSharedRoundCount =
@@ -388,6 +400,23 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
+    }
+
+    /** The pass is awaited even if {@code writer} fails, because an interrupted commit has an unknown outcome. */
+    private SnapshotChange.Tiering runBesideCompaction(TableEntry head, Supplier<SnapshotChange.Tiering> writer) {
+        Future<?> pass = executor.submit(() -> {
+            try {
+                runIncrementalPass(head);
+            } catch (RuntimeException e) {
+                Futures.checkInterrupted();
+                LOGGER.warn("Compaction of table {} failed: {}", tableId, e.toString());
+            }
+        });
+        try {
+            return writer.get();
+        } finally {
+            Futures.getResult(pass);
+        }
     }
 
     /** Returns the snapshot of {@code head}, and makes {@link #contentId} its content. The caller holds {@link #writeLock}. */
@@ -424,7 +453,8 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private void compactIncrementally() {
         boolean hasCompacted = getCachedHead().getSnapshotId() != compactSnapshotId;
         while (hasCompacted) {
-            hasCompacted = runOnHead(head -> !head.tieringPaused() && runIncrementalPass(head));
+            hasCompacted =
+                    runOnHead(head -> !head.tieringPaused() && !isCompactingInRounds && runIncrementalPass(head));
         }
     }
 

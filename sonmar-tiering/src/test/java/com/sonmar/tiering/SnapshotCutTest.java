@@ -76,6 +76,26 @@ class SnapshotCutTest {
     }
 
     @Test
+    void stepsOfAnAppendOnlyBacklogCompactTheFilesOfEarlierSteps() {
+        startCluster(Map.of("tiering.round-rows-per-shard", "1"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), null);
+        List<List<Object>> expectedRows = new ArrayList<>();
+        for (long version = 0; version < 12; version++) {
+            commitRows(table, version, 1, 100);
+            for (long id = 0; id < 100; id++) {
+                expectedRows.add(List.of(id, version));
+            }
+        }
+
+        fixture.tierTable(table);
+
+        TableEntry head = fixture.readHead(table);
+        assertThat(listCoverages(table).stream().distinct()).hasSize(12);
+        assertThat(fixture.listFiles(head)).hasSizeLessThan(7);
+        assertThat(fixture.readRows(head, List.of(0, 1))).containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+
+    @Test
     void firstStepOfABacklogIsShared() {
         fixture = new TieringFixture(
                 directory, Map.of("tiering.shared-round-rows", "100", "tiering.round-rows-per-shard", "100"));
