@@ -90,6 +90,7 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     private final TieringLag lag;
 
     private int remainingSharedRoundCount;
+    private long lastRoundRowCount;
     private boolean isIdle = true;
 
     /** The table's {@code truncateVersion} in the last round. */
@@ -371,14 +372,17 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
         boolean isBehind = !positions.equals(target.cut().positions());
         Duration spreadPeriod = isBehind || target.time() == null ? Duration.ZERO : getSpreadPeriod();
         boolean isShared = remainingSharedRoundCount > 0 || (isBehind && maxShardRowCount >= minSharedRowCount);
+        // The rounds that end a catch-up reach their targets, but are nearly as large as its steps.
+        boolean isBacklog = isBehind || (spreadPeriod.isZero() && lastRoundRowCount > maxShardRowCount);
         Supplier<SnapshotChange.Tiering> writer = () -> isShared
-                ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBehind, balancer)
+                ? sharedRound.writeChange(locations, head, positions, spreadPeriod, isBacklog, balancer)
                 : new TieringRound(context, locations, head, spreadPeriod).writeChange(positions);
         boolean compactsInRound = isBehind && !head.definition().isKeyed();
         isCompactingInRounds = compactsInRound;
         SnapshotChange.Tiering change = compactsInRound ? runBesideCompaction(head, writer) : writer.get();
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
+        lastRoundRowCount = rowCount;
         remainingSharedRoundCount =
                 rowCount >= minSharedRowCount ? SHARED_ROUND_COUNT : Math.max(0, remainingSharedRoundCount - 1);
         boolean coversContent = snapshot.mayBeAheadOfLog() && endCut.barrierVersion() >= contentCommitVersion;
