@@ -122,6 +122,13 @@ final class RefreshForecast {
                         2 * Arrays.stream(intervalNanos).max().orElseThrow());
     }
 
+    /** Returns the cost of the recent steps, in rows a second; 0 before the second refresh. */
+    synchronized double estimateCostPerSecond() {
+        return 1e9
+                * Arrays.stream(costs).sum()
+                / Math.max(1, Arrays.stream(intervalNanos).sum());
+    }
+
     boolean isLast(Refresh refresh) {
         return lastRefresh instanceof Refresh last && last.sequence == refresh.sequence;
     }

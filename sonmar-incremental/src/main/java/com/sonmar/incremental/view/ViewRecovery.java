@@ -2,7 +2,6 @@ package com.sonmar.incremental.view;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.codec.WireCodec;
-import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -46,8 +45,15 @@ import org.slf4j.LoggerFactory;
 public final class ViewRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(ViewRecovery.class);
 
-    /** A refresh without a state waits for its whole window, and holds a connection meanwhile. So even cheap states are saved. */
-    private static final long MAX_STATE_BYTES = 32 << 20;
+    // A larger state, as a table, counts as large.
+    private static final long MAX_RECENT_STATE_BYTES = 64 << 10;
+    private static final long MAX_HISTORY_STATE_BYTES = 4 << 20;
+
+    /**
+     * Of each large state as a table, and of all when encoded. A refresh without a state waits for its whole window, and holds a
+     * connection meanwhile, but each save also competes with the log for a shared disk.
+     */
+    private static final long MAX_LARGE_STATE_BYTES = 24 << 20;
 
     /** An older state would make a restart read too much of the log. Views over history are stepped more often, also while idle. */
     private static final Duration MAX_SAVED_STATE_AGE = Duration.ofSeconds(45);
@@ -72,6 +78,18 @@ public final class ViewRecovery {
     private final CheckpointStore store;
     private final long maxStateAgeMillis;
 
+    /** @param rank the size of a small state, or that of a large one for each row that its steps read */
+    private record Candidate(IncrementalView view, boolean isLarge, double rank) {
+        static Candidate create(IncrementalView view) {
+            long stateBytes = view.getSizeInBytes() - view.getPlanBytes();
+            boolean isLarge = stateBytes > (hasHistory(view) ? MAX_HISTORY_STATE_BYTES : MAX_RECENT_STATE_BYTES);
+            return new Candidate(
+                    view,
+                    isLarge,
+                    isLarge ? stateBytes / (1 + view.getForecast().estimateCostPerSecond()) : stateBytes);
+        }
+    }
+
     /** A snapshot stays readable for {@code cutRetention} after it was the newest. */
     public ViewRecovery(
             Views views,
@@ -90,9 +108,8 @@ public final class ViewRecovery {
                 cutRetention.minus(SNAPSHOT_USE_PERIOD).toMillis());
     }
 
-    /** Saves the views in use that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: the smallest first. */
+    /** Saves the views in use that this worker refreshes, as far as {@link HeapLimit#SAVED_VIEWS} allows: first those with small states, and then the costliest. */
     public void saveViews() {
-        record Candidate(IncrementalView view, long sizeInBytes) {}
         List<IncrementalView> refreshed = views.listViews().stream()
                 .filter(view -> view.hasState() && view.getUsage() == IncrementalView.Usage.REFRESHED)
                 .toList();
@@ -104,26 +121,27 @@ public final class ViewRecovery {
         List<Candidate> candidates = refreshed.stream()
                 .filter(view ->
                         view.getForecast().expectsRefresh(Duration.ofNanos(lastUseNanos - view.getLastUseNanos())))
-                .map(view -> new Candidate(view, view.getSizeInBytes()))
-                .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
+                .map(Candidate::create)
+                .sorted(Comparator.comparing(Candidate::isLarge).thenComparingDouble(Candidate::rank))
                 .toList();
         try (MemoryBudget memory = pool.createBudget()) {
-            List<StoredView> saved =
-                    describeViews(Transforms.mapList(candidates, Candidate::view), memory.createReservation());
+            List<StoredView> saved = describeViews(candidates, memory.createReservation());
             store.writeViews(residentRows.get(), saved);
         }
     }
 
     /** Returns as many of the first {@code candidates} as the limit and the memory allow, and reserves their copies in {@code reservation}. */
-    private List<StoredView> describeViews(List<IncrementalView> candidates, MemoryBudget.Reservation reservation) {
+    private List<StoredView> describeViews(List<Candidate> candidates, MemoryBudget.Reservation reservation) {
         List<StoredView> described = new ArrayList<>();
         long byteCount = 0;
+        long largeByteCount = 0;
         try {
-            for (IncrementalView candidate : candidates) {
+            for (Candidate candidate : candidates) {
                 Cancellation.checkInterrupted();
-                if (describeView(candidate).orElse(null) instanceof StoredView view) {
+                if (describeView(candidate.view).orElse(null) instanceof StoredView view) {
                     byteCount += view.getSizeInBytes();
-                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes()) {
+                    largeByteCount += candidate.isLarge ? view.getSizeInBytes() : 0;
+                    if (byteCount > HeapLimit.SAVED_VIEWS.getBytes() || largeByteCount > MAX_LARGE_STATE_BYTES) {
                         break;
                     }
                     reservation.resize(COPY_COUNT * byteCount);
@@ -145,7 +163,8 @@ public final class ViewRecovery {
         }
         Duration age = Duration.ofNanos(System.nanoTime() - view.getLastStepNanos());
         long stepMillis = store.getNowMillis() - age.toMillis();
-        if (age.compareTo(MAX_SAVED_STATE_AGE) < 0 && view.getSizeInBytes() - view.getPlanBytes() <= MAX_STATE_BYTES) {
+        if (age.compareTo(MAX_SAVED_STATE_AGE) < 0
+                && view.getSizeInBytes() - view.getPlanBytes() <= MAX_LARGE_STATE_BYTES) {
             try (MemoryBudget memory = pool.createBudget()) {
                 if (view.encodeState(memory).orElse(null)
                         instanceof IncrementalView.EncodedState(IncrementalView.Version encoded, byte[] states)) {
