@@ -8,6 +8,7 @@ import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.PoolExhaustedException;
+import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.execution.plan.ColumnMapping;
 import java.util.Deque;
 import java.util.List;
@@ -94,17 +95,26 @@ final class RowCounter {
         for (int count : counts) {
             usedBits |= count;
         }
-        FragmentOutput.PartialAggregate output =
-                (FragmentOutput.PartialAggregate) scan.getFragment().output();
-        GroupTable table = new GroupTable(ColumnMapping.getTypes(output.groupKeys()), output.aggregates());
+        Batch states = createTable().getStates();
         for (int bit = BitSlices.countBits(usedBits) - 1; bit >= 0; bit--) {
-            table.mergeStates(table.getStates());
+            GroupTable table = createTable();
+            table.mergeStates(states);
+            table.mergeStates(states);
+            int rowBit = bit;
             try (MemoryBudget phase = memory.createPhase()) {
-                aggregateRows(counts, bit, scan.createRowExecutor(phase)).forEach(table::mergeStates);
+                WideStepPermits.PROCESS.runStep(() -> aggregateRows(counts, rowBit, scan.createRowExecutor(phase))
+                        .forEach(table::mergeStates));
             }
             reservation.resize((long) Integer.BYTES * counts.length + 2 * table.getSizeInBytes());
+            states = table.getStates();
         }
-        return table.getStates();
+        return states;
+    }
+
+    private GroupTable createTable() {
+        FragmentOutput.PartialAggregate output =
+                (FragmentOutput.PartialAggregate) scan.getFragment().output();
+        return new GroupTable(ColumnMapping.getTypes(output.groupKeys()), output.aggregates());
     }
 
     private List<Batch> aggregateRows(int[] counts, int bit, FragmentExecutor executor) {
