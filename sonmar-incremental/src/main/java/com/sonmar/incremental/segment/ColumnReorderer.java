@@ -113,8 +113,7 @@ final class ColumnReorderer {
             }
             replaceIndexes(ranks);
         }
-        boolean isSmall = sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES;
-        if (nulls == null && isSmall) {
+        if (nulls == null && sorted.getSizeInBytes() <= SegmentDictionaries.MAX_SHARED_BYTES) {
             return packBlocks(start -> NarrowPacker.writeBytes(indexes, start, countBlockRows(start), sink), sorted);
         }
         return encodeBlocks(
@@ -125,7 +124,7 @@ final class ColumnReorderer {
                     }
                     VectorCodec.writeIndexes(sorted, createBlock(start), sink);
                 },
-                isSmall ? new LongSummary(0, sorted.size() - 1L, true) : LongSummary.UNKNOWN);
+                LongSummary.UNKNOWN);
     }
 
     private void replaceIndexes(byte[] newIndexes) {

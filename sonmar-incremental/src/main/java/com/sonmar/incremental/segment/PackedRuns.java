@@ -36,11 +36,6 @@ final class PackedRuns {
     @SuppressWarnings("unused")
     private int prefetchedSum;
 
-    @FunctionalInterface
-    interface BlockConsumer {
-        void acceptRows(int segmentIndex, int block, int[] rows, int count);
-    }
-
     boolean hasCapacity(int rowCount) {
         return runCount < MAX_RUN_COUNT && getRowCount() + rowCount <= MAX_ROW_COUNT;
     }
@@ -77,7 +72,12 @@ final class PackedRuns {
         locateRuns(columns);
         prefetchRuns(segments);
         for (int run = 0; run < runCount; ) {
-            int endRun = findBlockEnd(run);
+            int endRun = run + 1;
+            while (endRun < runCount
+                    && segmentIndexes[endRun] == segmentIndexes[run]
+                    && blocks[endRun] == blocks[run]) {
+                endRun++;
+            }
             SpillableBytes data = segments.get(segmentIndexes[run]);
             ByteBuffer buffer = data.findResidentBytes();
             int bufferStart = 0;
@@ -102,30 +102,6 @@ final class PackedRuns {
                         offsets[run + 1]);
             }
         }
-    }
-
-    /** Passes the rows of each block to {@code consumer}, in {@code buffer}, which has {@link #getRowCount} elements. */
-    void forEachBlock(int[] buffer, BlockConsumer consumer) {
-        for (int firstRun = 0; firstRun < runCount; ) {
-            int endRun = findBlockEnd(firstRun);
-            int count = 0;
-            for (int run = firstRun; run < endRun; run++) {
-                for (int index = 0; index < offsets[run + 1] - offsets[run]; index++) {
-                    buffer[count++] = firstRows[run] + index;
-                }
-            }
-            consumer.acceptRows(segmentIndexes[firstRun], blocks[firstRun], buffer, count);
-            firstRun = endRun;
-        }
-    }
-
-    /** Returns the first run after {@code firstRun} that is in another block. */
-    private int findBlockEnd(int firstRun) {
-        int run = firstRun + 1;
-        while (run < runCount && segmentIndexes[run] == segmentIndexes[firstRun] && blocks[run] == blocks[firstRun]) {
-            run++;
-        }
-        return run;
     }
 
     private void locateRuns(@Nullable SegmentColumn[] columns) {

@@ -9,10 +9,8 @@ import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
@@ -66,7 +64,7 @@ final class RunScanner {
         runs.clearRuns();
     }
 
-    /** The columns at {@code columnIndexes} are {@link Segment#isNarrow narrow}, and the time is packed unless {@code times} is null. */
+    /** The columns at {@code columnIndexes} are packed, and so is the time unless {@code times} is null. */
     void addRun(
             SegmentRead read, int[] columnIndexes, @Nullable TimeRanges times, int block, int firstRow, int endRow) {
         if (!runs.hasCapacity(endRow - firstRow)) {
@@ -231,11 +229,6 @@ final class RunScanner {
     private Vector readColumn(int column, ArrayPool outputPool) {
         int rowCount = runs.getRowCount();
         @Nullable SegmentColumn[] columns = listColumns(part -> part.columnIndexes[column]);
-        for (SegmentColumn part : columns) {
-            if (!requireNonNull(part).isPacked()) {
-                return decodeColumn(column);
-            }
-        }
         BytesVector largest = requireNonNull(columns[0]).dictionary();
         int length = rowCount + SimdKernels.MAX_EXCESS_VALUE_COUNT;
         long[] values = largest == null ? outputPool.takeLongs(length) : pool.getScratchLongs(length);
@@ -248,23 +241,6 @@ final class RunScanner {
             indexes[row] = (int) values[row];
         }
         return new DictionaryVector(uniteDictionaries(columns, indexes), indexes, null, rowCount);
-    }
-
-    /** Like {@link #readColumn}, block by block, for floats and for columns that have a NULL. */
-    private Vector decodeColumn(int column) {
-        Part first = parts.getFirst();
-        VectorBuilder values = VectorBuilder.createWithDictionary(
-                first.read.segment().layout().types().get(first.columnIndexes[column]), runs.getRowCount());
-        SharedArrays.borrowPool(blockPool ->
-                runs.forEachBlock(new int[runs.getRowCount()], (part, block, rows, count) -> {
-                    blockPool.releaseArrays();
-                    values.appendAll(parts.get(part)
-                            .read
-                            .segment()
-                            .openBlock(parts.get(part).columnIndexes[column], block)
-                            .decodeRows(rows, count, blockPool));
-                }));
-        return values.build();
     }
 
     /** Returns one dictionary for all parts, and changes {@code indexes} to refer to it. It is usually that of the large segments. */

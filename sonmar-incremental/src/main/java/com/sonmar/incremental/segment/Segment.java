@@ -6,7 +6,6 @@ import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.PackedLongs;
@@ -14,7 +13,6 @@ import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.memory.SpillableBytes;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
-import com.sonmar.common.type.Representation;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.union.SignedRows;
@@ -96,12 +94,6 @@ public record Segment(
 
     int getBlockRowCount(int block) {
         return Math.min(Batch.TARGET_ROW_COUNT, rowCount - block * Batch.TARGET_ROW_COUNT);
-    }
-
-    /** Returns whether every value of the column at {@code columnIndex} is a number, or in a small dictionary. */
-    boolean isNarrow(int columnIndex) {
-        return !columns.get(columnIndex).summary().equals(LongSummary.UNKNOWN)
-                || layout.types().get(columnIndex).getRepresentation() == Representation.DOUBLE;
     }
 
     /** The layout has a time column. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockOffsets the start of each block in the segment's data, and then the end of the last
  * @param blockHeaders of a packed column, two for each block: its base, and the offset and the bit width of its values
- * @param summary the range of the integers, or of the indexes in a small dictionary, even if NULLs keep them from being packed
+ * @param summary the range of the packed values
  * @param dictionary sorted; equal dictionaries are usually the same object
  */
 record SegmentColumn(

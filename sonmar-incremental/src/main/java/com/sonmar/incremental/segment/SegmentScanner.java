@@ -75,24 +75,20 @@ final class SegmentScanner {
         Segment segment = read.segment();
         int[] columnIndexes = new int[columns.size()];
         boolean isPacked = true;
-        boolean isNarrow = true;
         for (int column = 0; column < columnIndexes.length; column++) {
             columnIndexes[column] = segment.layout().columns().indexOf(columns.get(column));
-            if (!segment.columns().get(columnIndexes[column]).isPacked()) {
-                isPacked = false;
-                isNarrow &= segment.isNarrow(columnIndexes[column]);
-            }
+            isPacked &= segment.columns().get(columnIndexes[column]).isPacked();
         }
         TimeRanges times = read.findTimeFilter();
-        boolean joinsRuns =
-                isNarrow && (times == null || segment.getTimeColumn().isPacked());
+        boolean hasPackedRuns =
+                isPacked && (times == null || segment.getTimeColumn().isPacked());
         SegmentFilter filter = null;
         BlockSlices slices = null;
         SegmentCells cells = null;
         for (RowRanges ranges = new RowRanges(segment, rowRanges); ranges.advanceBlock(); ) {
             int block = ranges.getBlock();
             int candidateCount = ranges.countBlockRows();
-            if (joinsRuns && candidateCount < MAX_UNPACKED_ROW_COUNT) {
+            if (hasPackedRuns && candidateCount < MAX_UNPACKED_ROW_COUNT) {
                 ranges.forEachRange(
                         (firstRow, endRow) -> runScanner.addRun(read, columnIndexes, times, block, firstRow, endRow));
                 continue;

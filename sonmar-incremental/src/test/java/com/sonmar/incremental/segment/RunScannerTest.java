@@ -14,29 +14,27 @@ import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RunScannerTest extends StoreFixture {
     private static final int ROW_COUNT = Batch.TARGET_ROW_COUNT + 100;
     private static final SegmentLayout LAYOUT = new SegmentLayout(
-            List.of(0, 1, 2, 3, 4, 5),
-            List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT, DataType.BIGINT, DataType.TEXT, DataType.DOUBLE),
+            List.of(0, 1, 2),
+            List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT),
             0,
             SegmentLayout.NONE,
             List.of());
 
-    /** Each segment has its own bit width and dictionary, every second one is filtered by time, and some have NULLs. */
+    /** Each segment has its own bit width and dictionary, and every second one is filtered by time. */
     @ParameterizedTest
     @EnumSource(Medium.class)
     void joinsRunsOfDifferentSegmentsIntoOneBatch(Medium medium) {
         List<Batch> batches = new ArrayList<>();
         RunScanner scanner = new RunScanner(
-                LAYOUT.columns().size(),
+                3,
                 new ScanPlan(List.of(), List.of(), List.of(), () -> null),
                 new PackedRuns(),
                 ArrayPool.createRecycling(),
@@ -47,16 +45,14 @@ class RunScannerTest extends StoreFixture {
             Segment segment = new SegmentWriter(LAYOUT, tables.getContext().memory(), medium)
                     .writeSegments(List.of(EncodedBatch.of(rows)), false)
                     .getFirst();
-            assertThat(LAYOUT.columns())
-                    .allMatch(column -> segment.columns().get(column).isPacked() || segment.isNarrow(column));
             TimeRanges times = width % 2 == 0 ? TimeRanges.ALL : TimeRanges.of(30, ROW_COUNT - 3);
             SegmentRead read = new SegmentRead(segment, false, times, null);
             int[] bounds = {random.nextInt(20), 40, 40, 41 + random.nextInt(20), 8180, 8200, 8270 + width % 9, ROW_COUNT
             };
             for (RowRanges ranges = new RowRanges(segment, bounds); ranges.advanceBlock(); ) {
                 int block = ranges.getBlock();
-                ranges.forEachRange((firstRow, endRow) -> scanner.addRun(
-                        read, new int[] {0, 1, 2, 3, 4, 5}, read.findTimeFilter(), block, firstRow, endRow));
+                ranges.forEachRange((firstRow, endRow) ->
+                        scanner.addRun(read, new int[] {0, 1, 2}, read.findTimeFilter(), block, firstRow, endRow));
             }
             for (int bound = 0; bound < bounds.length; bound += 2) {
                 IntStream.range(bounds[bound], bounds[bound + 1])
@@ -83,19 +79,8 @@ class RunScannerTest extends StoreFixture {
                 LongVector.of(random.longs(ROW_COUNT)
                         .map(bits -> base + (width == 0 ? 0 : bits >>> -width))
                         .toArray()),
-                labels.build(),
-                createColumn(DataType.BIGINT, row -> width % 3 == 0 && row % 4 == 0 ? null : (long) row * width),
-                createColumn(
-                        DataType.TEXT,
-                        row -> width % 4 == 1 && row % 5 == 0 ? null : ByteString.ofUtf8("code" + (row + width) % 11)),
-                createColumn(DataType.DOUBLE, row -> row / 8.0));
+                labels.build());
         return new Batch(columns, ROW_COUNT);
-    }
-
-    private static Vector createColumn(DataType type, IntFunction<@Nullable Object> generator) {
-        VectorBuilder values = VectorBuilder.createWithDictionary(type, ROW_COUNT);
-        IntStream.range(0, ROW_COUNT).forEach(row -> values.appendObject(generator.apply(row)));
-        return values.build();
     }
 
     private static List<Object> listValues(Batch batch, int row) {
