@@ -22,10 +22,6 @@ public final class LogServerSettings {
             "log.staging-timeout",
             "1m",
             "How long trimming keeps the staged rows of a transaction that has not committed.");
-    public static final Setting<Duration> COMMIT_INTERVAL = Setting.ofDuration(
-            "log.commit-interval",
-            "8ms",
-            "How long concurrent writes to many shards wait at most, to become visible together. Other writes never wait.");
     public static final Setting<Long> CACHE_SIZE = Setting.ofByteSize(
             "log.cache-size", "64MiB", "The cache of a log node's newest entries, at most an eighth of its heap.");
     public static final Setting<Long> SEGMENT_SIZE =
@@ -46,7 +42,6 @@ public final class LogServerSettings {
             REBALANCE_DELAY,
             IDEMPOTENCY_RETENTION,
             STAGING_TIMEOUT,
-            COMMIT_INTERVAL,
             CACHE_SIZE,
             SEGMENT_SIZE,
             MAX_SPARE_SIZE,
@@ -91,7 +86,6 @@ public final class LogServerSettings {
                 settings.get(FAILURE_TIMEOUT),
                 settings.get(REBALANCE_DELAY),
                 settings.get(STAGING_TIMEOUT),
-                settings.get(COMMIT_INTERVAL),
                 new KeyOptions(
                         settings.get(IDEMPOTENCY_RETENTION), MAX_RUN_HEAP_BYTES, HeapLimit.IDEMPOTENCY_KEYS.getBytes()),
                 Math.min(MAX_CONFLICT_HASH_COUNT, HeapLimit.CONFLICT_HASHES.getBytes() / MAX_BYTES_PER_HASH));

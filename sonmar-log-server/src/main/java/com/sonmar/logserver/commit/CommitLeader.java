@@ -33,7 +33,7 @@ public final class CommitLeader implements LeaderRole {
         this.leader = leader;
         this.reader = reader;
         this.state = state;
-        writer = new RecordWriter(context.loop(), leader, state, new RecordPacer(context.loop(), context.options().commitInterval()));
+        writer = new RecordWriter(context.loop(), leader, state);
         validator = new CommitValidator(context, leader, writer);
         trimmer = new RecordTrimmer(context.loop(), leader, writer, reader);
         space = estimateSpace();

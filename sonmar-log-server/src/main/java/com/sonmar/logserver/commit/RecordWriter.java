@@ -14,7 +14,6 @@ import com.sonmar.log.protocol.WriteId;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.replication.Leader;
 import com.sonmar.logserver.storage.WriteRecord;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,7 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a leader's accepted commits in an open record, and appends that when the loop's current tasks have ended, or when its {@link RecordPacer} allows. */
+/** Collects a leader's accepted commits in an open record, and appends that when the loop's current tasks have ended. */
 final class RecordWriter {
     /** With this many records uncommitted, the open one collects further commits until the oldest has committed. */
     private static final int MAX_UNCOMMITTED_COUNT = 4;
@@ -33,7 +32,6 @@ final class RecordWriter {
 
     private final EventLoop loop;
     private final Leader leader;
-    private final RecordPacer pacer;
 
     /** It includes the open record. */
     private final CommitState state;
@@ -53,14 +51,11 @@ final class RecordWriter {
         final List<Barrier> barriers = new ArrayList<>();
         CommitRecord.Retention retention = CommitRecord.Retention.NONE;
         long byteCount;
-        boolean isUrgent;
-        EventLoop.@Nullable Timer pacingTimer;
     }
 
     /** {@code state} is that of all entries of {@code leader}, which are committed. */
-    RecordWriter(EventLoop loop, Leader leader, CommitState state, RecordPacer pacer) {
+    RecordWriter(EventLoop loop, Leader leader, CommitState state) {
         this.loop = loop;
-        this.pacer = pacer;
         this.leader = leader;
         this.state = state;
         tableEnds = new TableEnds(leader.getAppendedEnd());
@@ -105,11 +100,7 @@ final class RecordWriter {
     }
 
     void addCommit(WriteId.Sequenced id, Proposal proposal, int byteCount) {
-        boolean isBulk = RecordPacer.isBulk(proposal);
-        if (isBulk && leader.getCommits().getCommittedEnd() < getRecordEnd()) {
-            pacer.recordOverlap();
-        }
-        OpenRecord record = isBulk ? ensureOpenRecord() : ensureUrgentRecord();
+        OpenRecord record = ensureOpenRecord();
         if (proposal.barrier() != null) {
             record.barriers.add(proposal.barrier());
             state.setLastBarrier(proposal.barrier());
@@ -134,14 +125,14 @@ final class RecordWriter {
     }
 
     void addBarrier(Barrier barrier) {
-        OpenRecord record = ensureUrgentRecord();
+        OpenRecord record = ensureOpenRecord();
         record.barriers.add(barrier);
         state.setLastBarrier(barrier);
         addBytes(record, barrier.payload().length);
     }
 
     void repeatRegister(LogRegister register) {
-        OpenRecord record = ensureUrgentRecord();
+        OpenRecord record = ensureOpenRecord();
         putRegister(record, register);
         addBytes(record, register.name().length() + requireNonNull(register.value()).length);
     }
@@ -180,27 +171,9 @@ final class RecordWriter {
         openRecord = record;
         loop.handleResult(
                 leader.getCommits().awaitCommit(leader.getAppendedEnd() - MAX_UNCOMMITTED_COUNT + 1),
-                _ -> appendWhenDue(record),
+                _ -> appendRecord(record),
                 _ -> {});
         return record;
-    }
-
-    private OpenRecord ensureUrgentRecord() {
-        OpenRecord record = ensureOpenRecord();
-        if (!record.isUrgent && record.pacingTimer != null) {
-            loop.execute(() -> appendRecord(record));
-        }
-        record.isUrgent = true;
-        return record;
-    }
-
-    private void appendWhenDue(OpenRecord record) {
-        Duration delay = record.isUrgent || record != openRecord ? Duration.ZERO : pacer.getDelay();
-        if (delay.isPositive()) {
-            record.pacingTimer = loop.schedule(delay, () -> appendRecord(record));
-        } else {
-            appendRecord(record);
-        }
     }
 
     private void appendRecord(OpenRecord record) {
@@ -208,10 +181,6 @@ final class RecordWriter {
             return;
         }
         openRecord = null;
-        if (record.pacingTimer != null) {
-            record.pacingTimer.cancel();
-        }
-        pacer.recordAppend();
         CutPositions cut = state.getCut();
         cuts.add(cut);
         var _ = leader.appendEntry(CommitRecordCodec.encodeEntry(new CommitRecord(

@@ -8,14 +8,12 @@ import java.time.Duration;
  * @param failureTimeout a node that answers no heartbeat for this long is considered down
  * @param rebalanceDelay how long the set of live nodes must be unchanged before shards move for balance
  * @param stagingTimeout how long a part that no record lists is kept from being trimmed
- * @param commitInterval the minimum time between two records that have only concurrent bulk commits
  * @param maxConflictHashCount the key hashes that the commit shard's leader remembers for conditions
  */
 public record ReplicationOptions(
         Duration failureTimeout,
         Duration rebalanceDelay,
         Duration stagingTimeout,
-        Duration commitInterval,
         KeyOptions keys,
         long maxConflictHashCount) {
     /** The interval of heartbeats and of every periodic check. */
