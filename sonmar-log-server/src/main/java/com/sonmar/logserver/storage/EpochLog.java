@@ -70,6 +70,7 @@ public final class EpochLog {
     private final Map<Long, byte[]> unsyncedEntries = new HashMap<>();
     private final Listener listener;
     private long highestEnd;
+    private boolean hasBeenRead;
 
     /** The end of the entries that have turned out corrupt. */
     private long corruptEnd;
@@ -145,12 +146,12 @@ public final class EpochLog {
         storeEntry(highestEnd, entry);
     }
 
-    /** Is like {@link #storeEntries}, for a leader's new entries, which tailing readers ask for next. */
+    /** Is like {@link #storeEntries}, for a leader's new entries. They displace others from the cache only if this copy has readers. */
     public void storeReplicatedEntries(long firstPosition, List<byte[]> entries) {
-        for (long position = Math.max(firstPosition, highestEnd);
-                position < firstPosition + entries.size();
-                position++) {
-            cache.putEntry(toKey(position), entries.get((int) (position - firstPosition)));
+        for (int offset = 0; hasBeenRead && offset < entries.size(); offset++) {
+            if (firstPosition + offset >= highestEnd) {
+                cache.putEntry(toKey(firstPosition + offset), entries.get(offset));
+            }
         }
         storeEntries(firstPosition, entries);
     }
@@ -212,6 +213,7 @@ public final class EpochLog {
     /** {@code admission} gets the entries' total size before they are read. If it returns false, {@code callback} gets none. */
     public void readEntries(
             Selection selection, int maxBytes, LongPredicate admission, Consumer<List<byte[]>> callback) {
+        hasBeenRead = true;
         Long tableId = selection.tableId();
         List<EntryKey> keys = new ArrayList<>();
         Map<EntryKey, byte[]> entries = new HashMap<>();
