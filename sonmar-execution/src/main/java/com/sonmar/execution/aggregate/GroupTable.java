@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.Vector;
@@ -33,6 +34,9 @@ public final class GroupTable {
 
     private static final int SAMPLED_GROUP_COUNT = 64;
 
+    /** Denser values, and their pairs, are indexed by arrays. */
+    private static final long MIN_INLINED_RANGE_PER_GROUP = 4;
+
     /** What the index and the key column take for an integer key, at least. */
     private static final int INDEXED_KEY_BYTES = 16;
 
@@ -51,6 +55,7 @@ public final class GroupTable {
     private int groupCount;
     private int expectedGroupCount;
     private GroupIndex index;
+    private boolean hasExaminedValues;
 
     /** True while the first key has determined the others, as an ID does a name. They are then compared instead of hashed. */
     private boolean indexesFirstKeyOnly;
@@ -314,6 +319,25 @@ public final class GroupTable {
             replaceIndex(keyTypes.size());
             index.addAll(new Batch(buildKeys(), groupCount), new int[groupCount]);
             addGroups(keys, rowGroups);
+        }
+        if (!hasExaminedValues && index.hasManySecondValues()) {
+            hasExaminedValues = true;
+            tryInlineValues();
+        }
+    }
+
+    /** Saves one index for pairs such as a category and a customer. The groups keep their numbers. */
+    private void tryInlineValues() {
+        List<Vector> keys = buildKeys();
+        if (!(keys.getLast() instanceof LongVector values)) {
+            return;
+        }
+        LongSummary range = LongSummary.of(values);
+        if (range.min() >= 0
+                && range.max() <= Integer.MAX_VALUE
+                && range.max() - range.min() > MIN_INLINED_RANGE_PER_GROUP * groupCount) {
+            index = GroupIndex.createWithInlinedValues(keyTypes, Math.max(groupCount, expectedGroupCount));
+            index.addAll(new Batch(keys, groupCount), new int[groupCount]);
         }
     }
 

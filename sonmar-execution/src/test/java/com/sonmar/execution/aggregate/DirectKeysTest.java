@@ -11,8 +11,12 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.FragmentOutput.PartialAggregate;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.Expression;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +105,34 @@ class DirectKeysTest {
                 .containsExactly(List.of(10L, 0L), List.of(20L, 2L));
         assertThat(copy.readChanges(List.of(stale), _ -> {}).orElseThrow().start())
                 .isNull();
+    }
+
+    @Test
+    void pairsWithManyValuesKeepTheirGroupsInLessMemory() {
+        GroupTable table = new GroupTable(List.of(DataType.BIGINT, DataType.BIGINT), COUNT);
+        Map<List<Object>, Long> expected = new HashMap<>();
+        Random random = new Random(1);
+        for (int batch = 0; batch < 40; batch++) {
+            long[] categories = random.longs(8000, 0, 5).toArray();
+            long[] values = random.longs(8000, 0, 1_000_000).toArray();
+            boolean[] nulls = new boolean[8000];
+            for (int row = 0; row < values.length; row++) {
+                if (batch >= 30 && row % 50 == 0) {
+                    nulls[row] = row % 200 == 0;
+                    values[row] = (long) random.nextInt(-2, 3) << (Integer.SIZE - 1) | random.nextInt(3);
+                }
+                expected.merge(Arrays.asList(categories[row], nulls[row] ? null : values[row]), 1L, Long::sum);
+            }
+            table.mergeStates(Batch.of(
+                    LongVector.of(categories),
+                    new LongVector(values, batch >= 30 ? nulls : null, values.length),
+                    LongVector.of(LongStream.of(values).map(_ -> 1).toArray())));
+        }
+        Map<List<Object>, Object> actual = new HashMap<>();
+        toRows(List.of(table.getStates())).forEach(row -> actual.put(row.subList(0, 2), row.get(2)));
+        assertThat(table.getGroupCount()).isEqualTo(expected.size());
+        assertThat(actual.equals(expected)).isTrue();
+        assertThat(table.getSizeInBytes()).isLessThan(65L * expected.size());
     }
 
     private static Batch createKeys(LongStream keys) {
