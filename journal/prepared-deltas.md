@@ -45,6 +45,21 @@ Two changes have tests and no measurement:
 
 A prepared scan retains 8.9 KB for a panel without a join, and 45 KB with a join of 2,000 rows, without the form for cells. The first weights were 15 and 157 KB, with which the group of 4 could not keep all of its 7,300 panels.
 
+## Preloads in batches
+
+At 3M changes/s in groups of six, an owner made 6.8 peer calls for each step instead of 5. The others were preloads: each checkpoint made its standby send an empty delta to every worker of its group, with the whole
+fragment and its join rows, encoded for each peer. A preload only records columns and filters, and starts loads that are due in 30 s. It now has the columns and bounds alone, and `PreloadBatcher` sends one message to each worker every 500 ms.
+Skipping preloads that repeat another view's columns and times was not built: we estimated that half would remain.
+
+Two runs of `--workers 6 --query-rate 600 --change-rate 20000 --scale 0.002` on 9 shared Xeon cores switched between the versions every 3 s, for about 21,000 steps of each. The groups had three workers.
+
+| | Calls to peers for each step | All of the workers' Java threads, ms of CPU for each step |
+| --- | --- | --- |
+| Before | 2.54, 2.54 | 4.39, 4.41 |
+| After | 2.01, 2.01 | 4.33, 4.14 |
+
+The CPU time includes following the log. Its gain of 1 and 6% is close to the noise of these runs.
+
 ## Options that were not built
 
 | Option | Reason |

@@ -25,6 +25,26 @@ One client thread and one connection on loopback, closed loop, three runs of 1.5
 
 A single call wakes four threads, and on the loaded machine that took 0.3 ms. It has not been profiled on an idle one.
 
+## The cost of a call
+
+Six transports in one JVM each called the other five at once, as a view's owner does, with handlers on virtual threads. The JVM had five Xeon cores of a busy machine. Figures are CPU time of both ends, in three periods of 2 s.
+
+| Transport | 4 KB and a reply of 500 B, µs | A reply of 120 KB, µs, in two runs | CPU seconds of the warm-up, with the JIT compiler |
+| --- | --- | --- | --- |
+| No TLS | 133, 123, 128 | | 16 |
+| The JDK's TLS | 162, 187, 188 | 516 to 532, 508 to 576 | 24 to 27 |
+| BoringSSL, which ZooKeeper already brings (chosen) | 163, 142, 148 | 442 to 469, 365 to 445 | 17 to 19 |
+| That, and Netty's native epoll transport | 175, 167, 168 | | 17 |
+
+Epoll gained nothing. We had also expected much from a write on the calling thread. But waking the I/O thread and its share of `epoll_wait` are about a tenth of the samples, or 2% of a worker at full size, and such a write would have to bypass Netty's TLS handler. It was not built.
+
+**Five calls thus cost three times a refresh's budget of 0.25 ms,** before any work. Only fewer calls would change that. A pair of workers exchanges 200 requests a second, so halving their messages takes a delay of 10 ms.
+
+`TaskGroup` used a monitor. Its new threads spun on that while their submitter started them, which was 0.5% of a worker and 1% of a gateway, and a notified virtual thread resumes through one more platform thread.
+With a lock, and the start outside it, three tasks of 30 µs take 145 to 186 µs of CPU instead of 179 to 256, and their median latency is 119 to 130 µs instead of 147 to 192 (six periods each, on the same cores).
+
+A gateway's young collection at 1,600 queries/s and 150,000 changes/s copied about 4 MB, and paused it for 10 to 43 ms on 9 saturated cores. No allocation site had over 5% of the garbage in a run at 600 queries/s, so we found none worth removing.
+
 ## Finding a cluster's processes
 
 A pid file alone can name a foreign process after pid reuse, and `ProcessHandle.isAlive` is true for a zombie, which a

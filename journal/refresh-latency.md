@@ -64,6 +64,21 @@ Single runs at 1M changes/s and 2,400 queries/s with four analysts, on 32 idle A
 
 **The target of 50 ms is missed.** We had expected ZGC to win, since it has no pauses. Its workers took 0.6 more cores and 10 GB more memory; why its p99 is higher is not known.
 
+## Overlapping cut rounds
+
+On separate hosts the cut took 7 ms, and 23 ms when they were busy. A gateway ran one round at a time, so a query waited for half of the running round before its own. A query now starts another round if the newest is 2 ms old, up to four.
+A round also answers the waiters of earlier ones. Across a change of leader, a later round can hear of an older record than an earlier one did. It then returns the earlier one's result, because the table versions must not skip the records between the two.
+
+These are 20 simulated seconds of the production log, with Poisson arrivals of 400 queries a second. Each message has a uniform delay.
+
+| Longest delay, ms | Mean, before and after | p99 | Rounds a second |
+| --- | --- | --- | --- |
+| 1 | 1.4, 1.4 | 2.9, 2.9 | 367, 367 |
+| 4 | 6.7, 5.6 | 12.0, 10.7 | 204, 265 |
+| 12 | 20.6, 14.2 | 35.7, 23.7 | 75, 231 |
+
+The cost is up to four times the rounds while they are slow, and never more than one for each query. Nothing changes on loopback.
+
 ## What gained nothing
 
 We believed that a woken thread waits for the time slice of a scan thread. A C program woke a thread at nice 10 on the core of a busy one at nice 19, 600 times in each of three runs, on Linux 7.3:
