@@ -10,6 +10,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.execution.memory.WideStepPermits;
 import com.sonmar.execution.plan.ColumnMapping;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -29,6 +30,9 @@ final class RowCounter {
     private static final long MIN_CANDIDATE_COUNT = 2_000_000;
 
     private static final int MAX_CODE_COUNT = 1 << 21;
+
+    /** A scan that selects fewer rows than this for each code repeats too few of them. */
+    private static final int MIN_PASSED_ROWS_PER_CODE = 3;
 
     /** The counts of all threads take at most this part of the request's memory limit. */
     private static final int LIMIT_DIVISOR = 8;
@@ -56,6 +60,7 @@ final class RowCounter {
             PreparedScan scan, List<Segment> segments, long candidateCount, MemoryBudget memory) {
         return candidateCount >= MIN_CANDIDATE_COUNT
                         && candidateCount <= Integer.MAX_VALUE
+                        && !hasCells(scan, segments.get(segments.size() / 2))
                         && RowDomain.create(
                                         scan, segments, Math.min(MAX_CODE_COUNT, candidateCount / ROWS_PER_CODE / 4))
                                 instanceof RowDomain domain
@@ -111,6 +116,17 @@ final class RowCounter {
         return states;
     }
 
+    /** The rows that cells leave have plain sums, which cost no more than counting. */
+    private static boolean hasCells(PreparedScan scan, Segment segment) {
+        int[] columnIndexes = scan.getColumns().stream()
+                .mapToInt(segment.layout().columns()::indexOf)
+                .toArray();
+        return scan.getScanPlan().cells().get() instanceof CellPlan plan
+                && Arrays.stream(columnIndexes)
+                        .allMatch(index -> segment.columns().get(index).isPacked())
+                && SegmentCells.create(plan, segment, columnIndexes) != null;
+    }
+
     private GroupTable createTable() {
         FragmentOutput.PartialAggregate output =
                 (FragmentOutput.PartialAggregate) scan.getFragment().output();
@@ -135,7 +151,7 @@ final class RowCounter {
 
     /** Returns null while too few rows have come to pay for the counts, or if there is no memory for more of them. */
     private int @Nullable [] takeCounts() {
-        if (passedRowCount.get() < domain.codeCount() / 2) {
+        if (passedRowCount.get() < (long) MIN_PASSED_ROWS_PER_CODE * domain.codeCount()) {
             return null;
         }
         if (idleCounts.pollFirst() instanceof int[] counts) {

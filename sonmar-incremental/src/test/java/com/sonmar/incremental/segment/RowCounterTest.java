@@ -75,15 +75,16 @@ class RowCounterTest extends StoreFixture {
     @Test
     void theExecutorGetsOnlyTheFirstRowsUnlessTheCountsHaveNoMemory() {
         for (String sql : SUPPORTED_QUERIES) {
-            assertThat(countPassedRows(sql, Long.MAX_VALUE)).as(sql).isLessThan(ROW_COUNT / 2);
+            assertThat(countPassedRows(sql, Long.MAX_VALUE)).as(sql).isLessThan(ROW_COUNT * 9 / 10);
             assertThat(countPassedRows(sql, 1 << 10)).as(sql).isEqualTo(ROW_COUNT);
         }
     }
 
     @Test
-    void columnsOfManyValuesAndExactTimesAreNotCounted() {
+    void plainSumsColumnsOfManyValuesAndExactTimesAreNotCounted() {
         for (String sql : List.of(
                 "SELECT max(amount * id) FROM orders",
+                "SELECT channel, sum(amount) FROM orders GROUP BY 1",
                 "SELECT id, max(store) FROM orders GROUP BY 1",
                 "SELECT date_trunc('minute', t), max(t) FROM orders GROUP BY 1",
                 "SELECT max(amount) FILTER (WHERE t > now() - interval '1 minute') FROM orders")) {
