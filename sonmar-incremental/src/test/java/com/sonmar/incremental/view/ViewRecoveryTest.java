@@ -16,6 +16,7 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.Effort;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ResidentRows;
+import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.view.CheckpointStore.Envelope;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,12 +113,18 @@ class ViewRecoveryTest {
         assertThat(checkOutcome(restarted, PANEL, Effort.EXISTING_VIEW)).isEqualTo(CacheOutcome.COLD);
     }
 
+    /** A worker that is reloading hands nothing over to the others, which restore the same views. */
     @Test
-    void wholeWindowIsLoadedBeforeANewViewNeedsIt() {
-        restoreViews("log");
-        await().atMost(Duration.ofMinutes(1))
-                .until(() -> restarted.getCache().describeRows().stream()
-                        .anyMatch(rows -> rows.times().encloses(NOW - 59 * SECOND, NOW)));
+    void workerIsReloadingFromItsStartUntilTheWindowIsResident() {
+        ViewRecovery recovery = enableRecovery(restarted, "log");
+        assertThat(restarted.getCache().isReloading()).isTrue();
+        CompletableFuture<PartitionPeers.Reply> peerReply = new CompletableFuture<>();
+        tables.setPeer(_ -> Futures.getResult(peerReply));
+        restarted.getCache().restoreViews(recovery, shards, _ -> true);
+        assertThat(restarted.getCache().isReloading()).isTrue();
+        peerReply.complete(PartitionPeers.Reply.NONE);
+        restarted.getCache().awaitReload();
+        assertThat(restarted.getCache().isReloading()).isFalse();
         assertThat(checkOutcome(restarted, PANEL.replace("WHERE", "WHERE channel = 'web' AND"), Effort.RESIDENT_ROWS))
                 .isEqualTo(CacheOutcome.FROM_SEGMENTS);
     }
