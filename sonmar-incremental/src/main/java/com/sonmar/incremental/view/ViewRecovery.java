@@ -68,6 +68,9 @@ public final class ViewRecovery {
     /** The views, their encoding and its envelope exist together. */
     private static final int COPY_COUNT = 4;
 
+    /** This many of the most recently used views never count as abandoned. */
+    private static final int MIN_SAVED_VIEW_COUNT = 64;
+
     private static final int MAX_CONCURRENT_VIEW_COUNT = 2;
     private static final int MAX_CELL_PRELOAD_COUNT = 128;
 
@@ -113,11 +116,15 @@ public final class ViewRecovery {
         List<IncrementalView> refreshed = views.listViews().stream()
                 .filter(view -> view.hasState() && view.getUsage() == IncrementalView.Usage.REFRESHED)
                 .toList();
-        // While the gateways are down, no view is refreshed, and none is abandoned.
-        long lastUseNanos = refreshed.stream()
-                .mapToLong(IncrementalView::getLastUseNanos)
-                .reduce((left, right) -> left - right > 0 ? left : right)
-                .orElse(0);
+        // Idle times end at the last use of other views, since none is refreshed while the gateways are down.
+        long nowNanos = System.nanoTime();
+        long lastUseNanos = nowNanos
+                - refreshed.stream()
+                        .mapToLong(view -> nowNanos - view.getLastUseNanos())
+                        .sorted()
+                        .limit(MIN_SAVED_VIEW_COUNT)
+                        .max()
+                        .orElse(0);
         List<Candidate> candidates = refreshed.stream()
                 .filter(view ->
                         view.getForecast().expectsRefresh(Duration.ofNanos(lastUseNanos - view.getLastUseNanos())))
