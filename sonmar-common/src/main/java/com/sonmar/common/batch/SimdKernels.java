@@ -206,18 +206,9 @@ public final class SimdKernels {
             return count;
         }
         for (int word = 0; word < wordCount; word++) {
-            // A loop over a word's few bits would end unpredictably, so the first four are written whether or not they
-            // exist.
-            long bits = words[word];
-            int endCount = count + Long.bitCount(bits);
-            for (int index = 0; index < 4; index++) {
-                selected[count + index] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-                bits &= bits - 1;
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                selected[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
             }
-            for (int index = count + 4; bits != 0; bits &= bits - 1) {
-                selected[index++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-            }
-            count = endCount;
         }
         return count;
     }

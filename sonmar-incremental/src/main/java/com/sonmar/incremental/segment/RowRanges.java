@@ -3,7 +3,6 @@ package com.sonmar.incremental.segment;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
-import java.util.Arrays;
 import java.util.List;
 
 /** A cursor over the blocks of a segment that have rows within some ascending ranges. Used by one thread. */
@@ -89,16 +88,9 @@ final class RowRanges {
     /** Adds the current block's rows to the bitmap {@code words}, and returns it. */
     long[] selectWords(long[] words) {
         for (int bound = firstBound; isInBlock(bound); bound += 2) {
-            int start = getStart(bound);
             int end = getEnd(bound);
-            int firstWord = start / Long.SIZE;
-            int lastWord = (end - 1) / Long.SIZE;
-            if (firstWord < lastWord) {
-                words[firstWord] |= -1L << start;
-                Arrays.fill(words, firstWord + 1, lastWord, -1L);
-                words[lastWord] |= -1L >>> -end;
-            } else if (start < end) {
-                words[firstWord] |= -1L << start & -1L >>> -end;
+            for (int row = getStart(bound); row < end; row = (row | (Long.SIZE - 1)) + 1) {
+                words[row / Long.SIZE] |= -1L >>> -Math.min(Long.SIZE, end - row) << row;
             }
         }
         return words;
