@@ -1,6 +1,5 @@
 package com.sonmar.incremental.view;
 
-import com.google.common.math.LongMath;
 import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -18,7 +17,6 @@ import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
 import com.sonmar.incremental.request.TableSnapshots;
-import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.incremental.view.CheckpointStore.StoredCache;
 import com.sonmar.incremental.view.CheckpointStore.StoredView;
@@ -62,8 +60,6 @@ public final class ViewRecovery {
 
     /** For this long after a restart, the segment stores may read the snapshot of a state. */
     private static final Duration SNAPSHOT_USE_PERIOD = Duration.ofSeconds(30);
-
-    private static final Duration EXPECTED_RESTART_DURATION = Duration.ofSeconds(30);
 
     /** The views, their encoding and its envelope exist together. */
     private static final int COPY_COUNT = 4;
@@ -210,7 +206,6 @@ public final class ViewRecovery {
         private final long minStepMillis;
         private final Map<TableKey, TableCut> oldestCuts = new HashMap<>();
         private final Map<TableKey, ResidentRows> newestRows = new HashMap<>();
-        private final Map<TableKey, TimeRanges> edgeTimes = new HashMap<>();
         private final List<StoredView> ownedViews = new ArrayList<>();
 
         private SavedViews(long minStepMillis) {
@@ -224,17 +219,10 @@ public final class ViewRecovery {
                     .toList();
         }
 
-        /**
-         * Returns three descriptions of each table's rows, to be loaded at once: with no times, so that only the changes are read; with the
-         * times that the first steps remove; and with all. The loads of the smallest description start first.
-         */
+        /** Returns the newest description of each table's rows, and one without times, whose load reads the changes at once. */
         public List<ResidentRows> listRows() {
             return newestRows.values().stream()
-                    .flatMap(rows -> Stream.of(
-                                    TimeRanges.NONE,
-                                    edgeTimes.getOrDefault(rows.cut().createKey(), TimeRanges.NONE),
-                                    TimeRanges.ALL)
-                            .map(times -> rows.withTimes(rows.times().intersect(times))))
+                    .flatMap(rows -> Stream.of(rows.withTimes(TimeRanges.NONE), rows))
                     .toList();
         }
 
@@ -266,7 +254,6 @@ public final class ViewRecovery {
             }
             for (StoredView view : cache.views()) {
                 if (getUsableStates(view) != null) {
-                    edgeTimes.merge(view.cut().createKey(), findEdgeTimes(view), TimeRanges::unite);
                     oldestCuts.merge(
                             view.cut().createKey(),
                             view.cut(),
@@ -278,18 +265,6 @@ public final class ViewRecovery {
                 }
             }
             return this;
-        }
-
-        /** Returns the times that leave the window of {@code view} by the end of the restart, if it follows the clock. */
-        private TimeRanges findEdgeTimes(StoredView view) {
-            long start = view.windowTimes().findMinTime();
-            Duration shift = EXPECTED_RESTART_DURATION.plusMillis(store.getNowMillis() - view.stepMillis());
-            return start <= TimeRanges.MIN_TIME
-                    ? TimeRanges.NONE
-                    : TimeRanges.of(
-                            start,
-                            LongMath.saturatedAdd(
-                                    start, TimeColumn.fromDuration(view.cut().getDefinition(), shift)));
         }
 
         private byte @Nullable [] getUsableStates(StoredView view) {

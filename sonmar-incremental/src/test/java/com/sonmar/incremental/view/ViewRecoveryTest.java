@@ -15,7 +15,6 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.Effort;
 import com.sonmar.incremental.request.CacheResult;
-import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.incremental.view.CheckpointStore.Envelope;
 import java.io.IOException;
@@ -127,18 +126,6 @@ class ViewRecoveryTest {
         assertThat(restarted.getCache().isReloading()).isFalse();
         assertThat(checkOutcome(restarted, PANEL.replace("WHERE", "WHERE channel = 'web' AND"), Effort.RESIDENT_ROWS))
                 .isEqualTo(CacheOutcome.FROM_SEGMENTS);
-    }
-
-    @Test
-    void trailingEdgeIsRequestedApartFromTheWindow() {
-        List<ResidentRows> rows =
-                enableRecovery(restarted, "log").readViews(_ -> false).listRows();
-        assertThat(rows)
-                .extracting(part -> part.times().contains(NOW - 50 * SECOND))
-                .containsExactly(false, true, true);
-        assertThat(rows)
-                .extracting(part -> part.times().contains(NOW + 600 * SECOND))
-                .containsExactly(false, false, true);
     }
 
     @Test
