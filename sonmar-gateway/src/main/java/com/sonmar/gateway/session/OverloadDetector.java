@@ -103,6 +103,10 @@ final class OverloadDetector {
         } else if (window.isSlow() || pendingCount > window.answerCount) {
             // During a stall, the few queries that it spares are fast, but their rate is not the normal one.
             extendCongestion(seconds, pendingCount);
+        } else if (isDrainingBacklog()) {
+            slowWindowCount = 0;
+            congestedSeconds += seconds;
+            congestedAnswerCount += window.answerCount;
         } else {
             normalRates.addAll(Collections.nCopies((int) Math.min(seconds, NORMAL_WINDOW_COUNT), answerRate));
             slowWindowCount = 0;
@@ -110,6 +114,12 @@ final class OverloadDetector {
             congestedAnswerCount = 0;
         }
         window = new Window(nowNanos);
+    }
+
+    /** A backlog that has waited for the clients' connections may be answered fast, at a rate that would later count as a surge. */
+    private boolean isDrainingBacklog() {
+        double normalRate = Quantiles.median().compute(normalRates);
+        return answerRate > normalRate && congestedAnswerCount < normalRate * congestedSeconds;
     }
 
     private void adjustLimit() {

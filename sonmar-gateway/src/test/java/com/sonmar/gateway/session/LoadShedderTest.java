@@ -83,6 +83,15 @@ class LoadShedderTest {
     }
 
     @Test
+    void backlogThatHasWaitedForConnectionsIsNoSurge() {
+        runLoad(30, 1, CAPACITY);
+        runLoad(1, 1, 0);
+        runLoad(20, 0, 0);
+        runLoad(3, 3, 4);
+        assertThat(runLoad(5, 3, CAPACITY).refusalCount).isZero();
+    }
+
+    @Test
     void coldStartIsRefusedOnlyAfterAMinute() {
         runLoad(1, 1, CAPACITY);
         assertThat(runLoad(55, 3, CAPACITY).refusalCount).isZero();
