@@ -13,6 +13,7 @@ import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.FileSearcher;
@@ -151,6 +152,16 @@ final class VersionReader {
                 open = new OpenFile(locator.getSearcher(table, file));
                 openFiles.put(file, open);
             }
+            try {
+                readMatches(file, open);
+            } catch (LocalDiskException e) {
+                // The locator has dropped its indexes and copies, and builds them again for the next read.
+                openFiles.invalidateAll();
+                throw e;
+            }
+        }
+
+        private void readMatches(ArchiveFile file, OpenFile open) {
             matchCount = 0;
             open.searcher.matchKeys(
                     changes.keys(),
