@@ -34,6 +34,9 @@ final class ChangeBlockWriter {
     /** Below this, the cache misses of reading one column of each block cost more than packing the rows again. */
     private static final int MIN_EFFICIENT_ROW_COUNT = 1024;
 
+    /** An entry with fewer bits for each value has mostly constant columns, whose values could take 64 bits each after a merge. */
+    private static final int MIN_BITS_PER_VALUE = 6;
+
     /** Entries are merged on the heap, until their decoded size reaches this. */
     private static final int MAX_MERGED_BYTES = 2 << 20;
 
@@ -98,7 +101,7 @@ final class ChangeBlockWriter {
         for (DataEntry entry : entries) {
             EncodedChanges changes = EncodedChanges.openPayload(table, ByteSink.wrap(entry.payload()));
             int entryRowCount = changes.buckets().length;
-            MeasuredEntry measured = entryRowCount < minBlockRowCount ? measureEntry(changes) : null;
+            MeasuredEntry measured = isMergeable(entryRowCount, entry.payload().length) ? measureEntry(changes) : null;
             long entryBytes = measured == null ? MAX_MERGED_BYTES : measured.flatBytes();
             if (rowCount + entryRowCount > Batch.TARGET_ROW_COUNT || mergedBytes + entryBytes >= MAX_MERGED_BYTES) {
                 flushEntries(pendingEntries, blocks);
@@ -116,6 +119,15 @@ final class ChangeBlockWriter {
         }
         flushEntries(pendingEntries, blocks);
         return blocks;
+    }
+
+    private boolean isMergeable(int rowCount, long payloadBytes) {
+        return rowCount < MIN_BLOCK_ROW_COUNT
+                || (rowCount < minBlockRowCount
+                        && payloadBytes * Byte.SIZE
+                                >= (long) MIN_BITS_PER_VALUE
+                                        * rowCount
+                                        * table.columns().size());
     }
 
     /** Returns the encoded batch of the rows' buckets and offsets. */

@@ -3,6 +3,8 @@ package com.sonmar.tiering;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
@@ -13,7 +15,9 @@ import com.sonmar.common.type.Value;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.entry.RowChanges;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +50,31 @@ class ChangeBlockWriterTest {
             }
         }
         assertThat(index).isEqualTo(entries.size());
+    }
+
+    /** Each entry has its own range of values, so a merge widens them to 64 bits. */
+    @ParameterizedTest
+    @CsvSource({"1, 16", "1000, 1"})
+    void mergesEntriesOfHundredsOfRowsUnlessTheirColumnsAreConstant(
+            int distinctCount, int expectedBlockCount, @TempDir Path directory) {
+        TableDefinition table = TABLE.withColumns(IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> new Column(id, "c" + id, DataType.BIGINT, true))
+                .toList());
+        Random random = new Random(1);
+        List<DataEntry> entries = IntStream.range(0, 16)
+                .mapToObj(position -> {
+                    long min = random.nextLong() / 2;
+                    Vector column = LongVector.of(
+                            random.longs(500, min, min + distinctCount).toArray());
+                    Batch rows = new Batch(Collections.nCopies(table.columns().size(), column), column.size());
+                    byte[] payload = new RowChanges(rows, new int[column.size()], null).encode(table);
+                    return new DataEntry(position, table.id(), 1, column.size(), payload);
+                })
+                .toList();
+
+        assertThat(new ChangeBlockWriter(table, new long[1], new SpillableMemory(1 << 30, directory))
+                        .writeBlocks(entries))
+                .hasSize(expectedBlockCount);
     }
 
     private static DataEntry createEntry(int index, int valueBytes) {
