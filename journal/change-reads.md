@@ -23,7 +23,7 @@ We had assumed that a request starts the read within 2 ms anyway. But queries ca
 | --- | --- |
 | Only decode the tails on arrival | Not built: that is a sixth of a keyed read. |
 | A long poll of the commit leader for the next cut | Not built: a new call in the log's protocol, to save one cut round. |
-| The first entry of a commit starts a cut round, and a read up to that cut | Chosen. Sets still end at cuts, and there is one for each commit. |
+| The first entry of a commit starts a cut round, and a read up to that cut | Chosen. Sets still end at cuts, and there is one for each commit. The cut now [arrives with the entry](write-path-cost.md#polls-at-one-node-with-the-cut). |
 
 Each request pays for one such read, and they start at least 4 ms apart. So a rarely queried table costs no more than before, and 20,000 commits a second make 250 sets.
 A refresh waits only up to its table's last entry before its cut, which the polled entries show. If the poll has not reached the cut, it waits for all of it.
