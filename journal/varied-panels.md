@@ -74,3 +74,62 @@ The view's owner takes 4, 16, 64, ... times the limit of its first groups until 
 
 `PrecomputedKeys` evaluates a key such as `h.holiday_date::text` once for each row of the last inner join's build side, up to 1,024 rows.
 It runs on the worker, so view keys and cubes are unaffected. Its gain was not measured.
+
+## Why the cold start does not end
+
+At 1M changes/s and 2,400 queries/s on 32 Xeon cores, 94% of the first 360,000 panels failed, and the workers used 23 cores throughout.
+
+### Method
+
+A build with a temporary log of each delta, outcome, load and eviction ran on 9 cores of a busy machine, at 150,000 changes/s with `--heap 12GiB` and no analysts. That leaves each worker 680 MB for states.
+A harness, which was not kept, planned an eighth to a half of the panels over `events` from their SQL, and ran them through `DeltaScans` and a merge into the view, over 3 to 15 s of rows at 900,000 events/s.
+Its figures are one thread's CPU time, the best of 3 to 10 passes. Each pair ran at the same time, at load averages of 90 to 200.
+
+### Roofline
+
+The 19,000 panels select as many rows as about 700 company-wide ones, by the grammar's weights. Scaled from the harness, one pass over the rows of a second takes 2.4 to 3.0 cores. So the steps at both edges need 5 to 6 cores,
+and the first executions over windows of about 450 s need 1,100 to 1,350 core-seconds, before any history. That is over a minute of all spare cores after the loads. No kernel is more than a fifth:
+
+| Panels | Share of the scans, two seeds | ns a selected row |
+| --- | --- | --- |
+| By product or customer | 26 and 33% | 15 to 107; about 145 with an extremum or a variance |
+| One store or a few | 17 and 16% | 33 to 36 |
+| Quotients | 20 and 7% | 21 |
+| A threshold on a product of columns | 8 and 14% | 6 to 11 |
+| Counts and sums on cells | 12 and 5% | |
+| Floats, extrema, sketches, joins to the stores | 17 and 24% | 5 to 20 |
+
+Three kinds of waste came on top:
+
+- **Scans were 14% of the workers' time.** A first execution over history that selected no store or region scanned the archive, and its first refresh read the same rows again from segments.
+- **Views were evicted before their first refresh.** The states by product and by customer exceeded the budget. [The packer](packed-states.md#what-must-fit) left three quarters of it unpacked, and a full budget evicted every new view first.
+- **Half of the window was loaded twice,** because some views of the latest rows need the event's ID, which no other panel reads. That remains.
+
+We had suspected canceled starts too. They were under 1% of the scans' time.
+
+### Changes
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A live window's first execution reads the history on disk, if panels need its columns and times | Share of scans in the workers' time, seeds 4101 and 5202 | 13.9 and 14.5% | 0.4 and 0.5% |
+| [Packing until all states fit, and a share for new views](packed-states.md#what-must-fit) | Views evicted in 145 s, at 1,000 queries/s | 3,057 (2,026 MB) | 32 (322 MB) |
+| `KeyRange`: a dense integer key is its own group number | 61 views by product: scans of 3 s; of 15 s; the latter's states | 658 ms; 2,914 ms; 330 MB | 577 ms; 2,102 ms; 238 MB |
+| `StateWriter`, larger flushes, and no copy of object states | 9 wide views by product with an extremum or a variance | 899 ms | 488 ms |
+| `ProductPredicate`, with the true cost of a cell's squares | 65 views with a threshold on a product | 337 ms | 258 ms |
+| One index for a category and a sparse integer | 6 distinct counts by a category: scans; states | 1,351 ms; 409 MB | 1,041 ms; 300 MB |
+| A packed view keeps its mirror's cursor | Not timed. A test counts the groups that are sent. | All groups | The changed ones |
+
+The first two rows compare builds that also differ in the reads of short runs and in rollups, which change neither measure's cause. The `KeyRange` row has a seed that was not used for tuning; the three below it do not.
+
+### What failed
+
+- **Direct keys gain far less than the expected factor of three.** The index was only one of three accesses that miss the cache, and a step's table is cleared and listed whole. Distinct customers gain nothing below 300,000 groups.
+- **Encoded object states** (the commit "Keep the small object states of a view's many groups encoded") took nine views from 170 to 97 MB, but their merges from 366 to 592 ms. Removed.
+- **Product thresholds on slices first lost time.** Cells then served variances, whose cost was estimated at a third of the true one: 27 ns a row against 7 on rows.
+
+### What stands in the way
+
+- The first executions alone exceed the 30 s of a panel's timeout, and the widest ones wait longest.
+- Collections were 23 to 27% of the workers' time with 3 GB heaps, with full collections of 0.8 s at a live size of 1.6 GB; before, 16 to 22%. We suspect arrays of over half a region. At the default size they were 14%.
+- A quotient is not linear, and costs 21 ns a row. The cell of a divisor with few values would need the count of each remainder.
+- A join to the products keeps a state for each product on the worker, and a mirror of it on the gateway, which refuses those that do not fit a quarter of its heap.
