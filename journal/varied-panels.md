@@ -119,7 +119,8 @@ We had suspected canceled starts too. They were under 1% of the scans' time.
 | One index for a category and a sparse integer | 6 distinct counts by a category: scans; states | 1,351 ms; 409 MB | 1,041 ms; 300 MB |
 | A packed view keeps its mirror's cursor | Not timed. A test counts the groups that are sent. | All groups | The changed ones |
 
-The first two rows compare builds that also differ in the reads of short runs and in rollups, which change neither measure's cause. The `KeyRange` row has a seed that was not used for tuning; the three below it do not.
+The first two rows compare builds that also differ in the reads of short runs and in rollups, which change neither measure's cause. The `KeyRange` row has a seed that was not used for tuning. On another such seed, the three rows below it were 1,185 to 771 ms, 274 to 163 ms,
+and, **worse in time,** 173 to 235 ms with 122 to 71 MB. The last had three views with a seventh of the rows, for which replacing the index probably does not pay. It stays for its memory.
 
 ### What failed
 
