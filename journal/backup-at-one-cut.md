@@ -19,7 +19,7 @@ The row limit had two jobs: it bounded memory, and it committed a backlog in ste
 | Read each shard to the limit, then continue to the next cut | Not built. A shard with few rows of the table has reached the target by then, so the next cut is always the target. |
 | Read in lockstep, from record to record | Not built. It needs all shards' blocks in memory at once, and a log call for each record. |
 | Estimate rows per position from the last round | Not built. The first round after a pause, which needs it most, has no estimate. |
-| Count one shard's rows up to the limit, and take the first cut after that | Chosen. It reads one shard twice, without decoding. With skew a round is longer, but takes no more memory. |
+| Count one shard's rows up to the limit, and take the first cut after that | Chosen. It reads one shard twice, without decoding. With skew a round is longer, but takes no more memory. [Samples](tiering-catch-up.md) have since replaced the count. |
 
 Append-only rows already streamed into files. A keyed shard is now read in passes, and a pass writes deletion vectors for the files of earlier passes, so one snapshot can add a file
 with its vector. The count stops at three quarters of a pass, so that a slightly fuller shard does not get a second, tiny file.

@@ -29,6 +29,6 @@ A summary must cover exactly its snapshot's rows, through late rows, imports, re
 
 ## Open
 
-- The table's task reads a round's files back to compute their cells, also after a shared round, so one node does that for all. [Reading is a third](dense-history.md#the-cost-to-tiering) of the cost.
-- A backfill runs on that node too, and not on the scan pool.
+- A keyed round reads its files back to compute their cells. An append-only one [no longer does](tiering-catch-up.md), and each node computes those of its own part.
+- A backfill runs on the node of the table's task, and not on the scan pool.
 - There is no 10-second grain.

@@ -69,6 +69,8 @@ The price is up to 15 s more of tail in the workers. At 1M changes a second on t
 
 ## Not done
 
+[tiering-catch-up.md](tiering-catch-up.md) continues from here.
+
 - A random key is still tested against the Bloom filter of every file of its shard.
 - Native memory has 4 KiB pages, so most misses in a key index also miss the TLB.
 - Rounds still wait for their slowest part and for their commit. Two nodes behind a tunneled network reached 4.7M rows/s, no more than
