@@ -38,3 +38,16 @@ refusals had not ended after 30 s although the median was 5 ms.
 
 Counting a query for 250 ms instead of 1 s was rejected: a cluster that serves under 500 queries a second would then never drain its backlog. The limit now doubles after each second with refusals and a median below a quarter of
 `gateway.overload-latency`, and returns to normal at a median above half. In the simulation the refusals end within 5 s. Whether this was the cause in those runs is not confirmed.
+
+## The backlog of a restart
+
+When all workers restarted, the gateway refused the whole backlog after 20 to 35 s: 10,928 panels within 5 s in one run, before any had timed out. Both rules assumed that an outage's backlog is visible at the gateway.
+Most of it waits in the clients, for a connection.
+
+| Rule | What it saw | Now |
+| --- | --- | --- |
+| Late shapes | With full pools, each answer causes one arrival. A few key lookups a second thus looked like a saturated cluster, and not like an outage. | A second counts only if it also answers a tenth of the rate before the backlog. |
+| Surges | The queries that had waited in the clients were answered fast, which ended the congestion. The next slow second then had three times the normal rate. | The mean rate continues while a higher rate repays the outage's deficit. |
+
+The causes follow from the code and the runs' error messages, and `LoadShedderTest` reproduces both. A cluster that abruptly falls below a tenth of its rate, and stays there, is now left to the rule that waits for a minute.
+[The runs](saved-views.md#what-a-restart-of-all-workers-waits-for) have fewer failures, but a longer backlog.
