@@ -122,6 +122,19 @@ We had suspected canceled starts too. They were under 1% of the scans' time.
 The first two rows compare builds that also differ in the reads of short runs and in rollups, which change neither measure's cause. The `KeyRange` row has a seed that was not used for tuning. On another such seed, the three rows below it were 1,185 to 771 ms, 274 to 163 ms,
 and, **worse in time,** 173 to 235 ms with 122 to 71 MB. The last had three views with a seventh of the rows, for which replacing the index probably does not pay. It stays for its memory.
 
+### On real processes
+
+Commit d16478f5 against a later main, which also has the day's other changes to segments and loads. Each is one run on 9 shared Xeon cores with `--fill import --scale 0.003 --heap 12GiB --analysts 0`; load averages of 90 to 200
+took a varying part of those cores. All 168 checked answers were right. The highest sustained rate was not searched for.
+
+| Changes/s, queries/s, seed | Failed panels, before | After | In the last 25 s, before | After | Workers' cores then, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000, 500, 6303 | 5,720 | 5,575 | p99 102 ms | p99 136 ms | 2.75 | 2.34 |
+| 150,000, 500, 5202 | 37,747 | 22,922 | 590 failed | 51 failed; p99 24 s | 4.16 | 3.57 |
+| 150,000, 1,000, 4101 (used for tuning) | 93,129 | 83,407 | 11,765 failed | 8,799 failed | Saturated | Saturated |
+
+In the first row, the p99 stayed within 500 ms from 45 s on, instead of 55 s. The second lacks the changes to object states and to pairs, and the third also the product thresholds and the cursors.
+
 ### What failed
 
 - **Direct keys gain far less than the expected factor of three.** The index was only one of three accesses that miss the cache, and a step's table is cleared and listed whole. Distinct customers gain nothing below 300,000 groups.
