@@ -92,7 +92,7 @@ This is the last run of that entry: both workers' core-seconds in its first 50 s
 
 The client serves its newest panel first, so no panel fails only if the whole backlog has drained after 30 s. 32 cores have 960 core-seconds in that time. A steady load of 24 cores leaves 240 of them, and the table has over 490.
 **So the target needs first executions that read no rows, or half the steady load.** No single loop is left: in a harness, sums on bit slices took about a quarter of the first executions, and sketches, products, joins and single stores each a tenth to a fifth.
-One pass for all literals of a shape would save about 55 core-seconds by our estimate, and was not built.
+One pass for all literals of a shape would save about 55 core-seconds by our estimate. It was [built later](first-executions.md) for counts and sums.
 
 With fewer cores than nodes, the compilers share their worker's priority. In two such runs at 250,000 changes/s they got 0.15 to 0.3 cores for each worker in the first 20 s; in the second, about half of the Java samples were not yet compiled by C2.
 On 8 cores, a restart of both workers was no faster than a first start: in one run, 21,397 panels failed in the 50 s after it, and the compilers took 58 core-seconds of the first 40 s.

@@ -47,6 +47,8 @@ At 1M changes/s on 32 AMD EPYC cores, in alternating runs of commit 8a3d83f7 wit
 
 Building them was a fifth of the varied workload's steps. Commit 1f80b0eb replaced them with [cells on bit slices](bit-sliced-cells.md), which also serve thresholds and parts of segments.
 
+[Smaller rollups](first-executions.md#rollups-the-second-time), which are cheaper to build and to read, came later.
+
 ## Further options
 
 - An amount's interval among the thresholds in use as a dimension, which would serve half of the threshold panels.
