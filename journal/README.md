@@ -31,6 +31,7 @@ Each file here records one design decision: the problem, the options with their 
 - [delayed-log-node](delayed-log-node.md): How leadership leaves a log node that answers late, and how long failovers take on real processes.
 - [acknowledgement-latency](acknowledgement-latency.md): What delays an acknowledgement: other files on the disk, garbage collection, large commits and a second cut round.
 - [ingest-cost](ingest-cost.md): Where the CPU time of an ingested row went.
+- [write-path-cost](write-path-cost.md): The bytes of a log entry, and the messages that deliver it.
 - [reconnect-storm](reconnect-storm.md): How a busy gateway stays in service: health checks, logins and the balancer.
 - [kafka-source](kafka-source.md): How a Kafka source and the producer store each record once.
 - [kafka-atomic-batches](kafka-atomic-batches.md): Why a Kafka task's progress is in the commit record, and how a half-written batch is upgraded.
@@ -43,6 +44,7 @@ Each file here records one design decision: the problem, the options with their 
 - [tiering-progress](tiering-progress.md): How log offsets change atomically with an Iceberg snapshot.
 - [backup-at-one-cut](backup-at-one-cut.md): How snapshots, backups and restores hold only whole transactions.
 - [tiering-cost](tiering-cost.md): The CPU time of tiering, and the speed of catching up.
+- [tiering-catch-up](tiering-catch-up.md): The roofline of a catch-up on two small hosts, small entries, and the waits between its steps.
 - [parquet-files](parquet-files.md): The choice of Parquet writer and reader.
 - [metadata-scale](metadata-scale.md): Planning and commits with 8M files in a table.
 - [idle-tables](idle-tables.md): How 2,000 idle tables cause no commits or log reads.
@@ -70,11 +72,13 @@ Each file here records one design decision: the problem, the options with their 
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
 - [early-steps](early-steps.md): What a view's step costs, and how it leaves the refresh's critical path.
-- [segment-rollups](segment-rollups.md): Cells that all wide panels share, and why they were removed.
+- [segment-rollups](segment-rollups.md): The first cells that all wide panels shared, and why they were removed.
 - [bit-sliced-cells](bit-sliced-cells.md): Counts and sums from bit slices, and what a step still costs.
+- [steady-row-work](steady-row-work.md): What a worker spends on each row, and what did not reduce it.
 - [packed-states](packed-states.md): What a worker does before it evicts a view.
 - [change-reads](change-reads.md): How long a refresh waits for the log's changes.
 - [cold-start](cold-start.md): What a cold start spends: the compiler, the backlog and first executions.
+- [first-executions](first-executions.md): Rollups for all literals, slices that stay, and counting equal rows.
 - [segment-loads](segment-loads.md): How workers avoid writing the same segments twice, and downloading other shards' rows.
 - [segment-files](segment-files.md): Why a worker's rows do not outlive its process.
 - [aggregation-kernels](aggregation-kernels.md): The cost of a panel's expressions for each row.
@@ -129,7 +133,9 @@ Each file here records one design decision: the problem, the options with their 
 - [row-policies](row-policies.md): Where privileges and row policies apply, and why caches and old cuts respect them.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, phase by phase, beside the hardware's limits.
 - [replica-choice](replica-choice.md): How a refresh avoids the slowest worker of its group.
+- [shard-balance](shard-balance.md): The shard count for a serving group's size, and what shards cost the log.
 - [scale](scale.md): What failed at 3M changes a second and at a thousand processes.
+- [recovery-at-full-size](recovery-at-full-size.md): A 15-minute tail, the catch-up and failures at 3M changes a second.
 
 ## Testing and measurement
 

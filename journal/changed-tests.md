@@ -192,3 +192,13 @@ A model that wrote neither judged both as strict as before.
 | --- | --- |
 | `ColumnCacheTest` clears the reader's chunks before each read (`8a3d83f7`) | The read after the file's deletion can no longer hit the reader's cache. The test fails if the disk cache admits no scan, and if it admits every scan. |
 | `SummaryTest` has a `summary.max-cell-fraction` of 0.95 instead of 0.6 (`c5f84152`) | That only admits summaries, and every comparison with a scan stays. At 0.6, `randomPanelsEqualTheirScans` gets no summary and times out; the other seven pass. `SummaryChooserTest` tests the limit, at its default. |
+
+## Changes that no second model has reviewed
+
+| Test | Change |
+| --- | --- |
+| `bench chaos` (`VersionClient`) | The update of a key that it has deleted may be refused; the key must still have no row. |
+| `VersionColumnTest` | A stale partial update is now refused, and skipped only if no value is lost. Four tests replace the expected failure that applied partial updates in any order; the remaining case is a new one. |
+| `SchemaEditorTest.materializedViewOfAnEarlierReleaseDependsOnNoSession` | The expected failure now expects a refusal. |
+| `ViewRecoveryTest` | Only a view over history is computed before its first request if its saved state has expired. |
+| `SegmentCellsTest` | `amount * store > 1` is now supported, and `amount * id > 1` is the unsupported case. |
