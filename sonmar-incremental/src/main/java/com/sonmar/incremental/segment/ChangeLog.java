@@ -42,6 +42,9 @@ final class ChangeLog {
     /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
     private static final int REQUIRED_BYTES_FACTOR = 5;
 
+    /** Each new view would read the freed late rows of a long tail again. */
+    private static final int UNTIERED_BYTES_FACTOR = 2;
+
     private final StoreSource source;
     private final ChangeSetReader reader;
     private final ChangeReads appends;
@@ -256,8 +259,8 @@ final class ChangeLog {
     }
 
     /**
-     * Frees the oldest changes beyond {@code maxBytes}. Late rows have a quarter of it to themselves. The changes after
-     * {@code requiredStart} may take {@link #REQUIRED_BYTES_FACTOR} times as much.
+     * Frees the oldest changes beyond {@code maxBytes}. Late rows have a quarter of it to themselves, and more
+     * if the snapshot lacks them. The changes after {@code requiredStart} may take {@link #REQUIRED_BYTES_FACTOR} times as much.
      */
     void trimSets(long maxBytes, Positions requiredStart) {
         trimSets(maxBytes, requiredStart, System.nanoTime());
@@ -275,9 +278,9 @@ final class ChangeLog {
                     chain.set(index, chain.get(index).discardLargeSegments());
                 }
                 byteCount += Segment.countBytes(chain.get(index).segments());
-                if (byteCount > limitBytes
-                        || (nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()
-                                && chain.get(index).window().end().isAtOrBefore(coverage))) {
+                if (chain.get(index).window().end().isAtOrBefore(coverage)
+                        ? byteCount > limitBytes || nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()
+                        : byteCount > Math.max(limitBytes, UNTIERED_BYTES_FACTOR * maxBytes)) {
                     chain.subList(0, index + 1).clear();
                     break;
                 }
@@ -334,6 +337,7 @@ final class ChangeLog {
     private void repairSets(TableCut cut, LogWindow span, List<Integer> columns, TimeRanges times) {
         Positions coverage = loadCoverage(cut);
         LogWindow window;
+        boolean isTrimmed;
         mergeLock.lock();
         try {
             List<ChangeSet> chain = sets;
@@ -342,11 +346,16 @@ final class ChangeLog {
             }
             window = planRepair(chain, span, coverage, set -> set.lacksRows(columns, times));
             repairEnd = window.end();
+            // The next trim would free all but the late rows before a trimmed set.
+            isTrimmed = !source.getTable().isKeyed()
+                    && chain.subList(countSetsUpTo(chain, window.start()), chain.size()).stream()
+                            .anyMatch(ChangeSet::isTrimmed);
         } finally {
             mergeLock.unlock();
         }
         try {
-            ChangeSet set = reader.readSet(cut, window, columns, times);
+            ChangeSet set =
+                    isTrimmed ? reader.readLateSet(cut, window, columns) : reader.readSet(cut, window, columns, times);
             updateSets(current -> installRepairedSet(current, set));
         } finally {
             mergeLock.lock();

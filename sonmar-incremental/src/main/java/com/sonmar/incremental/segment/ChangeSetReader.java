@@ -70,6 +70,11 @@ final class ChangeSetReader {
         });
     }
 
+    /** Like {@link #readSet} for a window that exceeds the limit. */
+    ChangeSet readLateSet(TableCut cut, LogWindow window, List<Integer> requiredColumns) {
+        return discardIfOversized(window, () -> readLateRows(cut, window, source.listColumns(requiredColumns)));
+    }
+
     /** An append-only window's size is extrapolated from its first batches, so that no more rows are written in vain. */
     private boolean isOversized(ChangeSet set, ChangeReader.Cursor cursor) {
         double factor = source.getTable().isKeyed()

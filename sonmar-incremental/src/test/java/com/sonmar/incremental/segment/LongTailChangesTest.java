@@ -72,6 +72,31 @@ class LongTailChangesTest {
     }
 
     @Test
+    void keepsMoreLateRowsBeyondTheSnapshot() {
+        ChangeLog changes = createChangeLog(Long.MAX_VALUE);
+        appendSets(changes, 30);
+        long lateBytes = trimToLateRows(changes);
+
+        changes.trimSets(lateBytes * 3 / 4, changes.getEnd());
+
+        assertThat(changes.getSizeInBytes()).isEqualTo(lateBytes);
+    }
+
+    @Test
+    void readsOnlyTheLateRowsBeforeTrimmedSets() {
+        ChangeLog changes = createChangeLog(Long.MAX_VALUE);
+        appendSets(changes, 30);
+        long lateBytes = trimToLateRows(changes);
+        changes.trimSets(lateBytes * 2 / 5, changes.getEnd());
+        assertThat(changes.getSizeInBytes()).isLessThan(lateBytes);
+
+        assertThat(countRows(planReads(changes, HISTORY, List.of()).orElseThrow()))
+                .isEqualTo(30 * LATE_ROW_COUNT);
+
+        assertThat(changes.getSizeInBytes()).isLessThan(lateBytes * 3 / 2);
+    }
+
+    @Test
     void readsOnlyTheLateRowsOfAWindowThatDoesNotFit() {
         IntStream.range(0, 12).forEach(_ -> appendRows());
         StoreSource source = createSource();
@@ -103,6 +128,16 @@ class LongTailChangesTest {
                         columns,
                         new ArrayList<>()))
                 .isTrue();
+    }
+
+    /** Frees all rows but the late ones, and returns their size. */
+    private long trimToLateRows(ChangeLog changes) {
+        tables.appendRows("orders", List.of(TableFixture.drawRow(random, 0, NOW)), _ -> false);
+        changes.readUpTo(tables.getPositions());
+        long setBytes = changes.getSizeInBytes() / 30;
+        changes.trimSets(setBytes, changes.getEnd());
+        changes.trimSets(setBytes * 3 / 4, changes.getEnd());
+        return changes.getSizeInBytes();
     }
 
     private StoreSource createSource() {
