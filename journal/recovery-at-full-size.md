@@ -8,9 +8,9 @@ Release 0.4.0 failed every panel after a tail of 15 minutes at 3M changes a seco
 2. Is tiering's catch-up on two hosts of 4 cores limited by their CPU time, by their network, or by waits?
 3. After the work on speed: where does the time go, and does the cluster return by itself from the loss of workers, a slow object store, the loss of a tiering node, a rolling restart and a loss of power?
 
-The first run answers 1 and 2, so that the work on tiering can use its profile. The second answers 3.
+The first run answers 1 and 2, so that the work on tiering can use its profile. The second answers 3, and the third repeats the long tail after another fix.
 
-Both runs have 3M changes a second, 2,400 panels a second, 40 analysts and 94M rows of history, on the 174 cores of [the scale page](../docs/performance-scale.md), with `cut.retention=2m`.
+All runs have 3M changes a second, 2,400 panels a second, 40 analysts and 94M rows of history, on the 174 cores of [the scale page](../docs/performance-scale.md), with `cut.retention=2m`.
 Each figure is from one run. A p99 is that of a 5 s period, as the median over the eight generators.
 
 ## First run: 7c1be10d
@@ -35,3 +35,74 @@ With no ingest and `orders` done, events still moved at about 2.8M a second, and
 **A restart of all workers during that catch-up did not end.** We restarted the gateways and workers with a build that had the fix, to try it on the existing tail. No query of `events` was answered in the next 6.5 minutes.
 Restored views opened the stores at the old snapshot, and each shard's tail arrived at about 1M rows a second, one ranged request at a time. Tiering meanwhile moved on, and after `cut.retention` the old snapshot's files and log were deleted under the loads.
 The offloaded log is now read with concurrent requests. That restart was not repeated, and no run's closing totals were checked.
+
+## Second run: 506007cd
+
+This has the work on speed, and the first half of the fix. Two clusters ran at once, with object-store hosts of 3 cores. Their workers lost 11 to 17% of their time on average, and single hosts up to 60%.
+
+### The long tail, with a worker's loss
+
+Tiering was paused after a minute. A worker with three shards was killed at a tail of 7 minutes, and started again a minute later.
+
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most |
+| --- | --- | --- | --- | --- |
+| The tail grows to 7 minutes | 375 | 0 of 899,999 | 50 | 93, 155, 674 |
+| The worker is down | 60 | 0 of 144,000 | 58 | 80, 162, 436 |
+| It warms up, in 65 s | 70 | 0 of 168,000 | 39 | 75, 91, 199 |
+| To 14.5 minutes | 310 | 0 of 739,329 | 64 to 67 | 180, 604 to 870, 3,044 |
+| The next minute, before any large query | 65 | **22,086 of 152,813** | 219 | |
+| The two queries (40 s and 60 s) | 100 | **142,480 of 229,790** | | |
+| With tiering, until we stopped the load | 300 | **494,216 of 694,724**; 22% in the last 20 s | | |
+
+We had guessed that a repair after a trim for lack of memory would be harmless once it no longer blocked merges. It was not: the workers with three shards spent up to 30% of their time writing the same window again,
+and those with two shards none. That led to [the second half of the fix](bugs/changes-expire-during-long-tail.md).
+
+In the 299 s after it was resumed, tiering advanced `events` by 450 s and `orders` by 1,290 s: about 4.1M events and 1.3M changes a second. That is **1.8 times the ingest rate, or 2.4 if a keyed change counts as four rows,** where release 0.4.0 reached 1.3 by the latter count.
+Each host used 3.0 cores, received 108 MB/s and sent 80. So the waits are mostly gone, and 3 times needs fewer cycles and bytes for each row.
+
+### Faults
+
+The other cluster had `log.shards=12`. The faults followed each other in this order; the window was full from the workers' loss on.
+
+| Fault | Seconds | Failed panels | Last failure after | p99, ms: median, most | Writes behind, s |
+| --- | --- | --- | --- | --- | --- |
+| A tiering node is killed | 120 | 0 of 288,000 | | 194, 377 | 1 |
+| It returns | 65 | 0 of 156,000 | | 122, 402 | 1 |
+| Each object-store host gets 300 ms of delay and 80 Mbit/s | 120 | 0 of 287,992 | | 115, 234 | 1 |
+| They are fast again | 175 | 0 of 419,245 | | 134, 616 | 1 |
+| A worker of each group is killed | 170 | **68,490 of 360,210** | 120 s | | 5 |
+| Both return | 185 | **32,878 of 431,122** | 60 s | 370 | 2 |
+| All hosts lose power, and start after 3 s | 235 | **132,905 of 383,383** | 218 s | | 74 |
+| Afterwards | 180 | 0 of 432,000 | | 141, 371 | 2 |
+| A rolling restart | 530 | **28,911 of 1,265,332** | | 466 to 658 | **123** |
+
+The counts omit panels that were still pending a second after their period, so they are lower bounds: one generator counted 60,323 failures in all, against about 33,000 in its periods. The power loss dropped unsynced writes only on the metadata hosts; elsewhere it killed the processes.
+The rolling restart ran one node of each role at a time, and the load ended after 8 of 12 workers and 3 of 6 log nodes. The lag of `events` peaked at 208 s during the slow store, and was 43 s about 90 s after it.
+
+The cluster returned by itself from each fault, which release 0.4.0 did not do after a restart of all nodes. These causes are from logs and code, and are not fixed:
+
+- **A lost worker moves the shards of its whole group.** After the even division, nine of the ten remaining workers ran a warm-up, where four had to grow. They were warm after 28 to 70 s, and presumably moved back when it returned.
+- **A planned restart starts that takeover too,** and cancels it 6 s later. Workers that were briefly over their budget reported that their rows did not fit. `/health` also returns 200 before the 20 s in which a group takes its views back, so the next worker, in the other group, stopped too early.
+- **The log's disks of 24 GB filled.** Free space fell after the power loss and with each restarted log node, presumably from repairs' extra copies, and reached zero on all six. One of them had lost 62% of its time to other guests. Writes stopped for up to a minute at a time.
+- **After the power loss,** workers had restored all their views after about 30 s, but received rows until 202 to 218 s, and were 82% busy. The writes' catch-up at up to 5.7M changes a second fell into that time.
+
+Seven of its eight generators ended their checks: 266 answers, with the totals of both tables, and none wrong. The other cluster of this run was stopped before its checks.
+
+## Third run: b78ac830
+
+This has the whole fix, on the hosts of the second run's long tail. No node was killed. The workers lost 4 to 9% of their time on average, one of them 55% during the catch-up.
+
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most |
+| --- | --- | --- | --- | --- |
+| The tail grows to 10 minutes | 535 | 0 of 1,283,990 | 39 | 63, 105, 746 |
+| To 15.5 minutes | 325 | 0 of 779,997 | 39 | 60, 113, 502 |
+| The two queries (1 s and 11 s) | 15 | 0 of 36,000 | 57 | 145, 353, 551 |
+| The first two minutes of the catch-up | 120 | 0 of 287,030 | 44 | 82, 221, 2,390 |
+| Until the load ends | 170 | **69,180 of 403,334** | 65 | |
+
+**The collapse is gone, but a steady 19% of the panels were refused during the catch-up,** nearly all of them on `orders`, although its tail had fallen to 3 minutes by the end. No worker repaired changes any more.
+Those with three shards spent 0.6 cores on the pages of the keyed tail's hash tables, which had spilled; those with two spent none. That work is serial in each shard, and every refresh of `orders` waits for it.
+That is the probable cause. We did not find out why it outlasts the tail; the index may never return to memory.
+
+The catch-up archived about 3.7M events and 1.1M changes a second in its 289 s, which is 1.6 times the ingest rate, or 2.1 by the other count. The two hosts lost 11 and 18% of their time.
+The run's answers had not been checked when this was written.

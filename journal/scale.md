@@ -592,3 +592,25 @@ The scanners used 120 cores for the work of 40 analysts, mostly as 930 separate 
 
 We predicted that these could not hold the window, because a worker with three shards had filled its budget of 9.7 GB in the previous run. That was wrong: a worker keeps unused rows for 12 minutes, and four shards' window took 7.9 GB.
 The p99 was the same as with 12 workers, on 33 worker cores against 44, since each refresh calls four workers and not six. The size that collapsed in the fifth attempt thus holds the load.
+
+## A long tail at 1.2M changes a second, before release 0.1.0
+
+Tiering of both tables was paused for about 250 s at 1.2M changes a second, with no dashboards or analysts. There were one gateway, one worker
+and two tiering nodes of 8 cores each, and three hosts of 4 cores for the log, the metadata and the object store.
+
+| Measure | Result |
+| --- | --- |
+| Tail | 305M events and 30M order changes |
+| The worker's peak resident memory | 23 GiB, of a budget of 17 GiB on the heap and 8.6 GiB off it |
+| `sonmar.cut_offsets` and `sonmar.tiering` with that tail | 0.10 to 0.14 s |
+| Archiving the tail while ingest continued | 72 s: 4.7M rows a second, or 3.9 times the ingest rate |
+| Closing totals | 6 checked, none wrong |
+
+## The starts of commit 9eac238b
+
+The target, no failed panel, is missed. Both rows are from the same run.
+
+| Start | Result |
+| --- | --- |
+| New nodes, with an empty window | 27,808 panels failed, all in the first 25 s. Writes fell 31 s behind, and had caught up after 55 s. |
+| All nodes but the object store are killed with a full window, and started 5 s later | 42% of the next 210 s of panels failed. The median was under 500 ms after 70 s, but then writes resumed and caught up at 7M changes a second, and **the dashboards had not recovered when the run ended.** Writes had waited 100 s, because the log's disks were full again. The tables' totals were right afterwards. |

@@ -83,3 +83,40 @@ The median is 3 times its limit, the p99 11 times, and the 60 cores of the nodes
 - **Coordination.** A refresh waits for the slowest of six calls of 10.6 ms, of which 5.5 are the network and its threads, and 4 the wait for changes. A group of one would have no such call, but needs about 32 GB for the window beside its heap; these hosts have 32 GiB in all.
 - **Messages.** Sockets, TLS, dispatch, planning and the scheduler are 34% of a worker, and the kernel is over two thirds of a log host's busy time. There are about 550 commits a second, each of which reaches all 16 shards.
 - **Rows.** Steps are 33% of a worker, and tails and segments 17%. Each view still reads its rows [by itself](bit-sliced-cells.md).
+
+## Commit b78ac830, on 174 cores
+
+These are [the second and third runs](recovery-at-full-size.md) of the long tail. The refresh and the acknowledgement are those of three minutes with a full window and tiering paused; the restart and the catch-up's first figures are of commit 506007cd.
+
+| Phase | Limit | Half | 90% | Last | Computing | Kernel | Disk | Stolen | Waiting, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold start: a generator's writes catch up | 0 s | 75 s | 100 s | 100 s | Gateways: 49% | 16% | 0% | 7% | 28%, in the first 35 s | Not traced |
+| A refresh | 11 ms | 33 ms | | p99: 92 ms | Workers: 31% | 13% | 0% | 4% | 53%: for requests | The slowest of 6 workers |
+| An acknowledgement | 11 ms | | | p99 of the slowest generator: 389 ms | Log: 10% | 23% | 3% | 22% | 42%: for requests | Not traced; the log hosts' stolen time is the likeliest cause. |
+| Restart of all: a worker has reloaded its rows | 18 s | 208 s | 218 s | 218 s | Workers: 65% | 17% | 0% | 10% | 8% | There is no tail: loads, steps and the writes' catch-up share saturated cores. |
+| Tiering's catch-up, in rows a second | 9M for the target | 5.4M and 4.7M | | | Tiering: 55% and 52% | 21% and 20% | 0% | 7% and 14% | 17% and 13%: between steps | |
+
+The cold start failed 950 panels, all in its first 35 s; the two other starts that day failed 1,689 and 3,756, and one before the work on speed 121.
+
+| Stage of a refresh, mean ms | 9eac238b | 7c1be10d | b78ac830 |
+| --- | --- | --- | --- |
+| The cut | 7.3 | 23.4 | 12.7 |
+| The call to the view's owner | 27 | 52.8 | 25.5 |
+| The slowest delta of the group | 22 | 37.3 | 20.6 |
+| One peer's delta, as its caller sees it | 10.6 | 16.4 | 10.2 |
+| The same on that worker | 5.1 | 9.7 | 5.3 |
+| Each wait for the log's changes | 2.2 | 4.8 | 2.4 |
+| The scan of segments | 1.3 | 1.6 | 0.9 |
+| The workers' stolen time | 3% | 11% | 4% |
+| A worker's cores | 3.7 | 3.7 | 3.4 |
+
+The stages follow the stolen time more than the commit, so this table shows no gain in latency. Peer calls for each delta fell from 6.8 to 5.5.
+
+### What stands in the way
+
+The median is 3 times its limit, and the p99 8 times. Workers, gateways and log nodes use 59 cores with their tunnels, against 64 at 7c1be10d and a budget of 7.
+
+- **Messages.** An empty call with TLS takes 150 µs of CPU time, so [the five of a refresh](processes-and-transport.md) are three times its budget. [The log's CPU time](write-path-cost.md) follows its 240 to 550 commits a second, and spacing them cost small commits 30%.
+- **Rows.** [Steps](steady-row-work.md) cost about 1,100 ns an event in the standard workload and 5,000 in the varied one, against 500. Top products, sketches and sums over parts of segments are each a fifth to a third of the former. Each row is written three times.
+- **Starts.** On one machine, panels wait 22 s for the window's load, 25 s for [wide first executions](first-executions.md), which are now a third cheaper, and 18 s for the backlog. After a restart, views have their states, but [the changes since](saved-views.md) and the window must be read on cores that the writes' catch-up needs too.
+- **The catch-up** needs [at most 700 ns a row](tiering-catch-up.md) on these hosts. It takes about 550 in the JVM, and the tunnel, the backup and other guests take more than the rest.
