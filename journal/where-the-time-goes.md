@@ -120,3 +120,26 @@ The median is 3 times its limit, and the p99 8 times. Workers, gateways and log 
 - **Rows.** [Steps](steady-row-work.md) cost about 1,100 ns an event in the standard workload and 5,000 in the varied one, against 500. Top products, sketches and sums over parts of segments are each a fifth to a third of the former. Each row is written three times.
 - **Starts.** On one machine, panels wait 22 s for the window's load, 25 s for [wide first executions](first-executions.md), which are now a third cheaper, and 18 s for the backlog. After a restart, views have their states, but [the changes since](saved-views.md) and the window must be read on cores that the writes' catch-up needs too.
 - **The catch-up** needs [at most 700 ns a row](tiering-catch-up.md) on these hosts. It takes about 550 in the JVM, and the tunnel, the backup and other guests take more than the rest.
+
+## One machine, against release 0.4.0
+
+Each pair alternated on 32 virtual AMD EPYC cores, with `bench dashboards --fill import --scale 0.1 --change-rate 1000000 --warm-up 110s --duration 40s`. The measured interval has about 96,000 panels, and the whole run 360,000.
+The standard workload ran at cc3f1e8f, which has about half of the changes, on a contended host: its vCPUs waited for up to 2,996 s in a run, where a quiet one has under 30. **Those rows show no gain reliably.**
+
+| Workload, seed | Version | vCPU wait, s | p50, ms | p99, ms | Failed in the interval | Failed in all | Workers' cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Standard, 92201 | 0.4.0 | 1,579 | 174 | | 6,009 | 219,074 | 15.2 |
+| | cc3f1e8f | 1,772 | The history's import lost its lease | | | | |
+| Standard, 92202 | 0.4.0 | 1,558 | 767 | | 29,725 | 254,122 | 14.8 |
+| | cc3f1e8f | 2,996 | 60 | 5,059 | 34 | 154,034 | 15.5 |
+| Standard, 92203 | 0.4.0 | 256 | 36 | 639 | 0 | 104,636 | 14.0 |
+| | cc3f1e8f | 491 | 16 | 140 | 0 | 78,858 | 14.8 |
+| Varied, 92301 | 0.4.0 | 509 | | | 88,680 | 343,024 | 21.3 |
+| | bb2ec334 | 25 | | | 81,302 | 331,513 | 20.9 |
+| Varied, 92302 | 0.4.0 | 4 | | | 86,352 | 338,547 | 22.9 |
+| | bb2ec334 | 7 | | | 82,709 | 332,768 | 21.4 |
+| Varied, 92303 | 0.4.0 | 3 | | | 84,915 | 335,326 | 22.2 |
+| | bb2ec334 | 11 | | | 76,629 | 326,635 | 19.9 |
+
+The standard runs checked 92 answers, and the last two varied runs of bb2ec334 31; none was wrong. A limit of 400 s ended the other four varied runs during their checks.
+[The varied workload's first executions](varied-panels.md) still need more CPU time than the machine has to spare, so it does not recover at this rate.
