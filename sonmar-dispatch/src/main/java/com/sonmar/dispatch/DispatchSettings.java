@@ -13,7 +13,7 @@ public final class DispatchSettings {
     public static final Setting<Duration> RETRY_TIMEOUT = Setting.ofDuration(
             "query.retry-timeout",
             "30s",
-            "How long a scan is retried after its first worker failure before the query fails.");
+            "How long a scan is retried after its first worker failure before the query fails. A worker that has replied since then gets six attempts.");
     public static final Setting<Integer> GROUP_COUNT = Setting.ofInteger(
             "cache.replica-count",
             2,

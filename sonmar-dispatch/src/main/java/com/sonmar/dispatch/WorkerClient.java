@@ -447,7 +447,15 @@ public final class WorkerClient {
     Attempt prepareRetry(Member worker, Attempt attempt, SonmarException failure) {
 
         long firstFailureNanos = attempt.failureCount() == 0 ? System.nanoTime() : attempt.firstFailureNanos();
-        if (!isTransient(failure) || System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
+        if (!isTransient(failure)) {
+            throw failure;
+        }
+        // The time in which a later attempt got replies was work, not an outage.
+        boolean hasProgressed =
+                attempt.failureCount() < MAX_BACKOFF_EXPONENT && directory.hasRepliedSince(worker, firstFailureNanos);
+        if (attempt.failureCount() > 0
+                && !hasProgressed
+                && System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
             throw failure;
         }
         // A substitute must first read the tails from the log, so moving work off a busy worker overloads the others

@@ -122,6 +122,11 @@ final class WorkerDirectory {
                 && System.nanoTime() - replyNanos.get() < Math.min(period.toNanos(), SILENCE_TIMEOUT.toNanos());
     }
 
+    boolean hasRepliedSince(Member worker, long startNanos) {
+        return replyNanosByWorker.getIfPresent(worker) instanceof AtomicLong replyNanos
+                && replyNanos.get() - startNanos > 0;
+    }
+
     /** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */
     boolean isAlive(Member worker) {
         return isAvailable(worker) || hasRepliedWithin(worker, SILENCE_TIMEOUT);

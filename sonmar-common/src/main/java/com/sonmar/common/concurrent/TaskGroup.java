@@ -91,6 +91,19 @@ public final class TaskGroup implements AutoCloseable {
         }
     }
 
+    /** Like {@link #awaitCompletion()}, but returns after {@code timeout} with tasks still running. */
+    public void awaitCompletion(Duration timeout) {
+        waitUntilIdle(System.nanoTime() + timeout.toNanos());
+        lock.lock();
+        try {
+            if (failure != null) {
+                throw SonmarException.from(failure);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
     @Override
     public void close() {
         lock.lock();

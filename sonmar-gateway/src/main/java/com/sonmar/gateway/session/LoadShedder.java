@@ -216,6 +216,16 @@ public final class LoadShedder {
             }
         }
 
+        /** Ends a query that has scanned no table. Monitoring must work during an overload, so its shape is not refused. */
+        void recordSystemQuery(long shapeHash) {
+            if (shape != null) {
+                synchronized (LoadShedder.this) {
+                    interactiveShapes.remove(shapeHash);
+                }
+                endQuery();
+            }
+        }
+
         void endQuery() {
             if (shape instanceof LateQueries.Shape ended) {
                 synchronized (LoadShedder.this) {

@@ -216,7 +216,11 @@ final class PlannedStatement implements SessionStatement {
             RefreshStage.ADMISSION.recordSince(startNanos);
             StatementResult result = readAtCut(parameters, startNanos);
             permit.recordSuccess();
-            session.getLoadTicket().recordSuccess(shapeHash);
+            if (session.hasScannedTables()) {
+                session.getLoadTicket().recordSuccess(shapeHash);
+            } else {
+                session.getLoadTicket().recordSystemQuery(shapeHash);
+            }
             return result;
         }
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -18,6 +19,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeReport;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.Cut;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -39,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive archive, Coordinator coordinator) {
     private static final Logger LOGGER = LoggerFactory.getLogger(StorageTables.class);
     private static final int MAX_CONCURRENT_READS = 16;
+    private static final Duration TAIL_COUNT_TIMEOUT = Duration.ofSeconds(10);
 
     private record Lag(String nodeName, double seconds) {}
 
@@ -133,35 +136,39 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
         Map<String, Lag> lagsByTable = readLags();
         PinnedCut cut = context.getCut();
         // Only a statement that reads tail_rows waits for the workers.
-        Supplier<Map<Long, Optional<Long>>> tailRowCounts =
-                Suppliers.memoize(() -> cut.getCatalog().getTables().stream()
-                        .gather(Gatherers.mapConcurrent(
-                                MAX_CONCURRENT_READS,
-                                table -> Map.entry(table.definition().id(), countTailRows(table, cut))))
-                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        Supplier<Map<Long, Long>> tailRowCounts = Suppliers.memoize(() -> countTailRows(cut));
         return listTables(context)
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_READS,
                         table -> new TieringRow(
                                 table,
                                 archive.loadSnapshot(table).findTotals(),
-                                () -> tailRowCounts
+                                () -> Optional.ofNullable(tailRowCounts
                                         .get()
-                                        .getOrDefault(table.definition().id(), Optional.empty()),
+                                        .get(table.definition().id())),
                                 Optional.ofNullable(lagsByTable.get(
                                         Long.toString(table.definition().id()))))))
                 .toList();
     }
 
-    /** Returns nothing if no worker can count, which must not hide the other tables and columns. */
-    private Optional<Long> countTailRows(TableEntry table, PinnedCut cut) {
-        try {
-            return Optional.of(coordinator.countTailChanges(table, cut));
-        } catch (SonmarException e) {
-            Futures.checkInterrupted();
-            LOGGER.warn(
-                    "Cannot count the tail of table {}: {}", table.definition().name(), e.getMessage());
-            return Optional.empty();
+    /** Omits a table that no worker counts in time, which must not hide the other tables and columns. */
+    private Map<Long, Long> countTailRows(PinnedCut cut) {
+        Map<Long, Long> countsByTable = new ConcurrentHashMap<>();
+        try (TaskGroup counts = new TaskGroup(MAX_CONCURRENT_READS)) {
+            for (TableEntry table : cut.getCatalog().getTables()) {
+                counts.submit(() -> {
+                    try {
+                        countsByTable.put(table.definition().id(), coordinator.countTailChanges(table, cut));
+                    } catch (SonmarException e) {
+                        LOGGER.warn(
+                                "Cannot count the tail of table {}: {}",
+                                table.definition().name(),
+                                e.getMessage());
+                    }
+                });
+            }
+            counts.awaitCompletion(TAIL_COUNT_TIMEOUT);
+            return Map.copyOf(countsByTable);
         }
     }
 

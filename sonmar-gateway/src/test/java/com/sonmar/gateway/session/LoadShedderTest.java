@@ -138,6 +138,17 @@ class LoadShedderTest {
     }
 
     @Test
+    void queryOfSystemTablesIsNeverRefused() {
+        learnShape(COSTLY_SHAPE);
+        LoadShedder.Ticket ticket = shedder.new Ticket();
+        ticket.startQuery(COSTLY_SHAPE);
+        ticket.recordSystemQuery(COSTLY_SHAPE);
+        runLoad(60, 1, CAPACITY);
+
+        assertThat(runStarvedLoad(33)).isZero();
+    }
+
+    @Test
     void lateQueriesOfAStarvedShapeAreRefusedExceptTheOldest() {
         learnShape(COSTLY_SHAPE);
         runLoad(60, 1, CAPACITY);

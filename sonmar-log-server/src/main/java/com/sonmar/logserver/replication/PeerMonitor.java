@@ -33,11 +33,14 @@ public final class PeerMonitor {
 
     private static final int DELAY_FACTOR = 4;
 
+    private static final int MAX_DELAY_BACKOFF_SHIFT = 4;
+
     private final class Peer {
         /** It spans two failure timeouts, so that one pause below the timeout does not change its median. */
         final RoundTripWindow roundTrips = new RoundTripWindow(Math.toIntExact(2 * options.getFailureTicks() + 1));
 
         long delayEndTick;
+        int delayBackoffShift;
 
         PeerProtocol.@Nullable NodeStatus status;
         long statusRequestTick;
@@ -47,6 +50,17 @@ public final class PeerMonitor {
         long lastMutualReplyTick;
 
         int undeliveredCount;
+
+        /** A node may be late only while it leads, so each delay that soon follows another is reported for twice as long. */
+        void recordDelay() {
+            long rebalanceTicks = options.getRebalanceTicks();
+            if (delayEndTick > 0 && tick >= delayEndTick) {
+                delayBackoffShift = tick - delayEndTick < rebalanceTicks << MAX_DELAY_BACKOFF_SHIFT
+                        ? Math.min(delayBackoffShift + 1, MAX_DELAY_BACKOFF_SHIFT)
+                        : 0;
+            }
+            delayEndTick = tick + (rebalanceTicks << delayBackoffShift);
+        }
     }
 
     private record LiveNode(PeerProtocol.NodeStatus status, long sinceTick) {}
@@ -130,12 +144,12 @@ public final class PeerMonitor {
         long lowestNanos = medianNanosByPeer.values().stream().reduce(Long.MAX_VALUE, Math::min);
         medianNanosByPeer.forEach((peer, medianNanos) -> {
             if (medianNanos > MIN_DELAY.toNanos() && medianNanos / DELAY_FACTOR > lowestNanos) {
-                peer.delayEndTick = tick + options.getRebalanceTicks();
+                peer.recordDelay();
             }
         });
     }
 
-    /** Returns the peers whose replies have been delayed within the rebalance delay. */
+    /** Returns the peers whose replies have been delayed within the rebalance delay, or its backoff. */
     public List<NodeAddress> listDelayedAddresses() {
         return peers.entrySet().stream()
                 .filter(peer -> tick < peer.getValue().delayEndTick)

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class DataShardService implements ShardService<StagingLeader> {
     private final ReplicationContext context;
     private final CommitIndex index;
+    private final PartAges partAges;
     private final RollbackReporter rollbackReporter = new RollbackReporter();
 
     public DataShardService(ReplicationContext context, CommitIndex index) {
         this.context = context;
         this.index = index;
+        partAges = new PartAges(context.loop(), context.options().stagingTimeout());
     }
 
     /** Each start seals the epochs of the earlier processes, and nothing is appended without an origin, so the epoch's start is final. */
@@ -25,7 +27,7 @@ public final class DataShardService implements ShardService<StagingLeader> {
     public @Nullable StagingLeader tryCreateRole(Leader leader) {
         ShardRecord record = leader.getRecord();
         if (record.origin() != null) {
-            return new StagingLeader(leader, new PartTrimmer(context, index, leader));
+            return new StagingLeader(leader, new PartTrimmer(context, index, leader, partAges));
         }
         long endPosition = record.epoch().startPosition();
         if (leader.moveKeysToRuns(endPosition)) {

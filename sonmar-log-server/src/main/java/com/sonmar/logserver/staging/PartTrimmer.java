@@ -16,8 +16,6 @@ import com.sonmar.logserver.replication.ReplicationContext;
 import com.sonmar.logserver.storage.CheckpointCodec;
 import com.sonmar.logserver.storage.WriteRecord;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 
 /**
@@ -35,10 +33,7 @@ public final class PartTrimmer {
     private final CommitIndex index;
     private final Leader leader;
     private final int shard;
-    private final Deque<EndSample> samples = new ArrayDeque<>();
-
-    /** The parts before it are older than the staging timeout. */
-    private long expiredEnd;
+    private final PartAges partAges;
 
     private long checkedTrimPosition = -1;
     private long checkNanos;
@@ -51,9 +46,8 @@ public final class PartTrimmer {
 
     private long checkpointEnd = -1;
 
-    private record EndSample(long nanos, long committedEnd) {}
-
-    PartTrimmer(ReplicationContext context, CommitIndex index, Leader leader) {
+    PartTrimmer(ReplicationContext context, CommitIndex index, Leader leader, PartAges partAges) {
+        this.partAges = partAges;
         this.context = context;
         this.index = index;
         this.leader = leader;
@@ -98,18 +92,12 @@ public final class PartTrimmer {
         long committedEnd = leader.getCommits().getCommittedEnd();
         checkedTrimPosition = state.getTrimPosition(shard);
         checkNanos = context.loop().getNanos();
-        samples.add(new EndSample(checkNanos, committedEnd));
-        while (!samples.isEmpty()
-                && context.loop()
-                        .hasElapsed(
-                                samples.getFirst().nanos(), context.options().stagingTimeout())) {
-            expiredEnd = samples.removeFirst().committedEnd();
-        }
+
         // Trimming nothing but a checkpoint would write another, and an idle log would never stop growing.
         long endIndex =
                 Math.min(findFirstRetainedIndex(state), checkpointEnd == committedEnd ? checkpointStart : committedEnd);
         long fromIndex = Longs.max(
-                expiredEnd,
+                partAges.advanceExpiredEnd(committedEnd),
                 state.getFloor(shard),
                 leader.getRecord().trimPosition(),
                 requireNonNull(leader.getRecord().origin()).position());

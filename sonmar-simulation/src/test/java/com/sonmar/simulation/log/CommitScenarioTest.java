@@ -172,6 +172,22 @@ class CommitScenarioTest {
     }
 
     @Test
+    void trimsAnUnlistedPartAlthoughEachEpochIsShorterThanTheStagingTimeout() {
+        stageUpsert(1);
+        commit(stageUpsert(2));
+        Commits.trimToFreshCut(scheduler, client);
+
+        for (int round = 0; round < 6; round++) {
+            long epoch = cluster.epochStore.getRecord(0).epoch().number();
+            cluster.getLeader(0).pause(Duration.ofSeconds(3));
+            scheduler.runFor(Duration.ofSeconds(20));
+            assertThat(cluster.epochStore.getRecord(0).epoch().number()).isGreaterThan(epoch);
+        }
+
+        assertThat(cluster.epochStore.getRecord(0).trimPosition()).isEqualTo(2);
+    }
+
+    @Test
     void freesDisksThatOneUncommittedTransactionHasFilled() {
         cluster.hosts.forEach(host -> host.disk.setCapacityBytes(200 << 10));
         scheduler.runFor(Duration.ofSeconds(1));

@@ -54,6 +54,25 @@ class DelayedNodeTest {
     }
 
     @Test
+    void nodeThatIsDelayedWheneverItLeadsGetsItsShardsBackLessOften() {
+        LogHost host = cluster.getLeader(SHARD_COUNT);
+        long endNanos = scheduler.getNanos() + Duration.ofMinutes(3).toNanos();
+        int leadershipCount = 0;
+
+        while (scheduler.getNanos() < endNanos) {
+            leadershipCount++;
+            while (countLedShards(host) > 0) {
+                host.throttleProcess(Duration.ofMillis(240), Duration.ofMillis(12), Duration.ofMillis(240));
+                scheduler.runFor(Duration.ofMillis(240));
+            }
+            assertThat(scheduler.runUntil(() -> countLedShards(host) > 0, Duration.ofMinutes(2)))
+                    .isTrue();
+        }
+
+        assertThat(leadershipCount).isLessThan(10);
+    }
+
+    @Test
     void keepsLeadersAfterOnePauseBelowTheFailureTimeout() {
         List<Long> epochs = listEpochs();
         cluster.getLeader(SHARD_COUNT).pause(Duration.ofMillis(800));
