@@ -2,42 +2,54 @@ package com.sonmar.keyed;
 
 import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
-import java.util.function.LongFunction;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** An off-heap hash table from primary key to row number, with linear probing. Not thread-safe. */
+/** One partition of a {@link PartitionedKeyIndex}: an off-heap hash table of a fixed capacity, with linear probing. Not thread-safe. */
 public final class KeyHashTable {
     public static final long ABSENT = -1;
 
-    private final long minCapacity;
-    private final SpillableMemory memory;
-    /** The longs of a slot: the row number plus one (0 if empty), then the digest. */
-    private int slotWidth;
+    private static final int MIN_CAPACITY = 64;
 
-    private SpillableLongs slots = SpillableLongs.EMPTY;
-    private long capacity;
+    private final int hashBitCount;
+    private final SpillableMemory memory;
+
+    /** The longs of a slot: the row number plus one (0 if empty), then the digest. */
+    private final int slotWidth;
+
+    private final SpillableLongs slots;
+    private final long capacity;
     private long entryCount;
-    private long firstRetainedRow;
 
     @FunctionalInterface
     private interface EntryConsumer {
         void acceptEntry(long first, long second, long row);
     }
 
-    KeyHashTable(long minCapacity, SpillableMemory memory) {
-        this.minCapacity = minCapacity;
+    /** Creates a table without memory, which is full. */
+    KeyHashTable(SpillableMemory memory) {
+        this(0, 2, 0, memory);
+    }
+
+    private KeyHashTable(int hashBitCount, int slotWidth, long capacity, SpillableMemory memory) {
+        this.hashBitCount = hashBitCount;
+        this.slotWidth = slotWidth;
+        this.capacity = capacity;
         this.memory = memory;
+        slots = capacity == 0 ? SpillableLongs.EMPTY : memory.allocateLongs(capacity * slotWidth);
     }
 
-    /** Makes room for {@code count} more keys that are as wide as {@code keys}. */
-    public void reserve(KeyDigests keys, long count) {
-        slotWidth = keys.second() == null ? 2 : 3;
-        if ((entryCount + count) * 4 > capacity * 3) {
-            rebuild(count);
-        }
+    /** Returns how many low bits the hashes of all keys share. */
+    int getHashBitCount() {
+        return hashBitCount;
     }
 
-    /** Maps the key at {@code index} to {@code row}, after {@link #reserve}. Returns its previous row or {@link #ABSENT}. */
-    public long put(KeyDigests keys, int index, long row) {
+    boolean isFull() {
+        return (entryCount + 1) * 4 > capacity * 3;
+    }
+
+    /** Maps the key at {@code index} to {@code row} in a table that is not full. Returns its previous row or {@link #ABSENT}. */
+    long put(KeyDigests keys, int index, long row) {
         return put(keys.first()[index], keys.getSecond(index), row);
     }
 
@@ -45,23 +57,32 @@ public final class KeyHashTable {
         return entryCount;
     }
 
-    /** Adds each retained entry to the table that {@code targets} returns for its hash. The keys are as wide as {@code keys}. */
-    void copyEntries(KeyDigests keys, LongFunction<KeyHashTable> targets) {
-        forEachRetainedEntry(slots, (first, second, row) -> {
-            KeyHashTable target = targets.apply(KeyDigests.computeHash(first, second));
-            target.reserve(keys, 1);
-            target.put(first, second, row);
-        });
+    /**
+     * Returns a table with the entries from {@code firstRow} on or, if they exceed {@code maxEntryCount}, one for each value of the next
+     * hash bit. The keys are as wide as {@code keys}.
+     */
+    KeyHashTable[] copyEntries(KeyDigests keys, long firstRow, long maxEntryCount) {
+        long[] counts = new long[2];
+        forEachEntry(firstRow, (first, second, _) -> counts[getNextHashBit(first, second)]++);
+        long[] copyCounts = counts[0] + counts[1] > maxEntryCount ? counts : new long[] {counts[0] + counts[1]};
+        // Unequal capacities keep the partitions from growing at the same time.
+        KeyHashTable[] copies = Arrays.stream(copyCounts)
+                .mapToObj(count -> new KeyHashTable(
+                        hashBitCount + copyCounts.length - 1,
+                        keys.second() == null ? 2 : 3,
+                        MIN_CAPACITY + 2 * count + ThreadLocalRandom.current().nextLong(count + 1),
+                        memory))
+                .toArray(KeyHashTable[]::new);
+        forEachEntry(
+                firstRow,
+                (first, second, row) ->
+                        copies[getNextHashBit(first, second) & copies.length - 1].put(first, second, row));
+        return copies;
     }
 
     /** Returns a value for {@link ProbeBatch#loadedValues}. */
     long prefetchSlot(long hash) {
         return capacity == 0 ? 0 : slots.getLong(Math.unsignedMultiplyHigh(hash, capacity) * slotWidth);
-    }
-
-    /** Lets the index drop the keys of rows before {@code row} when it next grows. */
-    public void releaseRowsBefore(long row) {
-        firstRetainedRow = row;
     }
 
     private long put(long first, long second, long row) {
@@ -93,27 +114,15 @@ public final class KeyHashTable {
         throw new IllegalStateException("a hash table of " + entryCount + " keys has no free slot among " + capacity);
     }
 
-    private void rebuild(long additionalCount) {
-        SpillableLongs oldSlots = slots;
-        long oldEnd = capacity * slotWidth;
-        long retainedCount = 0;
-        for (long slot = 0; slot < oldEnd; slot += slotWidth) {
-            if (oldSlots.getLong(slot) > firstRetainedRow) {
-                retainedCount++;
-            }
-        }
-        long newCapacity = Math.max(minCapacity, retainedCount * 5 / 2 + additionalCount * 3 / 2 + 1);
-        slots = memory.allocateLongs(newCapacity * slotWidth);
-        capacity = newCapacity;
-        entryCount = 0;
-        forEachRetainedEntry(oldSlots, this::put);
+    private int getNextHashBit(long first, long second) {
+        return (int) (KeyDigests.computeHash(first, second) >>> hashBitCount) & 1;
     }
 
-    private void forEachRetainedEntry(SpillableLongs source, EntryConsumer consumer) {
-        for (long slot = 0; slot < source.getLength(); slot += slotWidth) {
-            long row = source.getLong(slot) - 1;
-            if (row >= firstRetainedRow) {
-                consumer.acceptEntry(source.getLong(slot + 1), slotWidth == 2 ? 0 : source.getLong(slot + 2), row);
+    private void forEachEntry(long firstRow, EntryConsumer consumer) {
+        for (long slot = 0; slot < slots.getLength(); slot += slotWidth) {
+            long row = slots.getLong(slot) - 1;
+            if (row >= firstRow) {
+                consumer.acceptEntry(slots.getLong(slot + 1), slotWidth == 2 ? 0 : slots.getLong(slot + 2), row);
             }
         }
     }

@@ -1,25 +1,32 @@
 package com.sonmar.keyed;
 
+import com.google.common.collect.ObjectArrays;
 import com.sonmar.common.memory.SpillableMemory;
 import java.util.Arrays;
 
-/** A {@link KeyHashTable} that grows one partition at a time, so that no insertion waits for a large rehash. Not thread-safe. */
+/**
+ * A hash table from primary key to row number, as small {@link KeyHashTable}s that the low bits of a hash select (extendible hashing).
+ * However many keys it has, no insertion waits for a large rehash or needs a large range of free memory. Not thread-safe.
+ */
 public final class PartitionedKeyIndex {
-    private static final int PARTITION_COUNT = 64;
+    /** A full partition with more retained keys is split. */
+    private static final int MAX_PARTITION_KEY_COUNT = 8192;
 
-    /** Up to this many keys share one partition, because a worker may have thousands of small tails. */
-    private static final int MAX_UNPARTITIONED_KEY_COUNT = 4096;
+    /** Bounds the directory if many keys have the same low bits. */
+    private static final int MAX_DIRECTORY_LENGTH = 1 << 18;
 
-    private static final int MIN_CAPACITY = 64;
+    /** A partition appears at each index that has its low {@link KeyHashTable#getHashBitCount} bits. */
+    private KeyHashTable[] directory;
 
-    private final SpillableMemory memory;
-    private KeyHashTable[] partitions;
+    private long firstRetainedRow;
 
-    /** The index does not grow until it has about {@code expectedKeyCount} keys. */
-    public PartitionedKeyIndex(long expectedKeyCount, SpillableMemory memory) {
-        this.memory = memory;
-        partitions = createPartitions(
-                expectedKeyCount <= MAX_UNPARTITIONED_KEY_COUNT ? 1 : PARTITION_COUNT, expectedKeyCount);
+    /** The entries of all partitions, including those of released rows. */
+    private long entryCount;
+
+    private int nextShrunkIndex;
+
+    public PartitionedKeyIndex(SpillableMemory memory) {
+        directory = new KeyHashTable[] {new KeyHashTable(memory)};
     }
 
     /**
@@ -27,10 +34,10 @@ public final class PartitionedKeyIndex {
      * {@link KeyHashTable#ABSENT}.
      */
     public long[] putKeys(KeyDigests keys, int start, int end, long firstRow) {
-        if (partitions.length == 1 && partitions[0].getEntryCount() + end - start > MAX_UNPARTITIONED_KEY_COUNT) {
-            KeyHashTable unpartitioned = partitions[0];
-            partitions = createPartitions(PARTITION_COUNT, MAX_UNPARTITIONED_KEY_COUNT);
-            unpartitioned.copyEntries(keys, this::getPartition);
+        // Each retained row has at most one entry, so most entries are then those of released rows.
+        if (entryCount > MAX_PARTITION_KEY_COUNT + 2 * (firstRow - firstRetainedRow)) {
+            nextShrunkIndex = nextShrunkIndex + 1 & directory.length - 1;
+            rebuildPartition(keys, nextShrunkIndex);
         }
         long[] previousRows = new long[end - start];
         ProbeBatch batch = new ProbeBatch(end - start);
@@ -40,29 +47,41 @@ public final class PartitionedKeyIndex {
                 batch.loadedValues[probe] = getPartition(batch.hashes[probe]).prefetchSlot(batch.hashes[probe]);
             }
             for (int index = first; index < first + batch.count; index++) {
-                KeyHashTable partition = getPartition(batch.hashes[index - first]);
-                partition.reserve(keys, 1);
-                previousRows[index] = partition.put(keys, start + index, firstRow + index);
+                long hash = batch.hashes[index - first];
+                if (getPartition(hash).isFull()) {
+                    rebuildPartition(keys, hash);
+                }
+                previousRows[index] = getPartition(hash).put(keys, start + index, firstRow + index);
+                entryCount += previousRows[index] == KeyHashTable.ABSENT ? 1 : 0;
             }
         }
         return previousRows;
     }
 
-    private KeyHashTable[] createPartitions(int partitionCount, long expectedKeyCount) {
-        long minCapacity = MIN_CAPACITY + expectedKeyCount * 3 / 2 / partitionCount;
-        KeyHashTable[] created = new KeyHashTable[partitionCount];
-        // Unequal initial sizes keep the partitions from growing at the same time.
-        Arrays.setAll(created, index -> new KeyHashTable(minCapacity + index * 3L / 2, memory));
-        return created;
+    /** Lets the index drop the keys of rows before {@code row}. Each later {@link #putKeys} frees a part of their memory. */
+    public void releaseRowsBefore(long row) {
+        firstRetainedRow = row;
     }
 
     private KeyHashTable getPartition(long hash) {
-        return partitions[(int) hash & partitions.length - 1];
+        return directory[(int) hash & directory.length - 1];
     }
 
-    public void releaseRowsBefore(long row) {
-        for (KeyHashTable partition : partitions) {
-            partition.releaseRowsBefore(row);
+    /** Replaces the partition of {@code hash} by one or two that have its retained entries, and room for more. */
+    private void rebuildPartition(KeyDigests keys, long hash) {
+        KeyHashTable replaced = getPartition(hash);
+        int stride = 1 << replaced.getHashBitCount();
+        KeyHashTable[] replacements = replaced.copyEntries(
+                keys, firstRetainedRow, stride < MAX_DIRECTORY_LENGTH ? MAX_PARTITION_KEY_COUNT : Long.MAX_VALUE);
+        if (stride * replacements.length > directory.length) {
+            directory = ObjectArrays.concat(directory, directory, KeyHashTable.class);
         }
+        for (int index = (int) hash & stride - 1; index < directory.length; index += stride) {
+            directory[index] = replacements[index / stride % replacements.length];
+        }
+        entryCount += Arrays.stream(replacements)
+                        .mapToLong(KeyHashTable::getEntryCount)
+                        .sum()
+                - replaced.getEntryCount();
     }
 }

@@ -9,6 +9,7 @@ import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.SpillableLongs;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
@@ -16,6 +17,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +53,7 @@ class KeyIndexTest {
     void tailIndexReturnsThePreviousRowUnlessItWasReleased(int columnCount) {
         long[] ids = random.longs(5 * KEY_COUNT, -KEY_COUNT, KEY_COUNT).toArray();
         KeyDigests keys = createKeys(columnCount, ids);
-        PartitionedKeyIndex index = new PartitionedKeyIndex(0, memory);
+        PartitionedKeyIndex index = new PartitionedKeyIndex(memory);
         Map<Long, Long> rowsById = new HashMap<>();
         for (int start = 0; start < ids.length; ) {
             long firstRetainedRow = Math.max(0, start - KEY_COUNT);
@@ -66,6 +69,51 @@ class KeyIndexTest {
             }
             start = end;
         }
+    }
+
+    @Test
+    void tailIndexFitsInFragmentedMemory(@TempDir Path directory) {
+        int rangeLength = 1 << 16;
+        SpillableMemory fragmented = new SpillableMemory(600L * rangeLength * Long.BYTES, directory);
+        List<SpillableLongs> retained = new ArrayList<>();
+        for (int range = 0; range < 599; range++) {
+            retained.add(fragmented.allocateLongs(1));
+            retained.add(fragmented.allocateLongs(rangeLength));
+        }
+        retained.removeIf(array -> array.getLength() > 1);
+        collectUntil(() -> fragmented.getNativeBytes() < rangeLength);
+
+        putSequentialKeys(new PartitionedKeyIndex(fragmented), 0, 1_700_000);
+
+        assertThat(fragmented.getSpilledBytes()).isZero();
+        assertThat(retained).hasSize(599);
+    }
+
+    @Test
+    void tailIndexShrinksAfterItsRowsAreReleased() {
+        int rowCount = 400_000;
+        PartitionedKeyIndex index = new PartitionedKeyIndex(memory);
+        putSequentialKeys(index, 0, rowCount);
+
+        index.releaseRowsBefore(rowCount);
+        putSequentialKeys(index, rowCount, rowCount + KEY_COUNT);
+
+        collectUntil(() -> memory.getNativeBytes() < 2L * Long.BYTES * rowCount / 2);
+        assertThat(index.putKeys(createKeys(1, new long[] {rowCount}), 0, 1, rowCount + KEY_COUNT))
+                .containsExactly(rowCount);
+    }
+
+    private static void putSequentialKeys(PartitionedKeyIndex index, int startRow, int endRow) {
+        for (int row = startRow; row < endRow; row += 50) {
+            index.putKeys(createKeys(1, LongStream.range(row, row + 50).toArray()), 0, 50, row);
+        }
+    }
+
+    private static void collectUntil(BooleanSupplier condition) {
+        for (int step = 0; step < 500 && !condition.getAsBoolean(); step++) {
+            ManagementFactory.getMemoryMXBean().gc();
+        }
+        assertThat(condition.getAsBoolean()).isTrue();
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package com.sonmar.common.memory;
 
 import com.sonmar.common.error.LocalDiskException;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
@@ -32,6 +33,13 @@ final class SpillPageCache {
         findSlot(extent, page).setLong(extent, page, (int) (index % LONGS_PER_PAGE) * Long.BYTES, value);
     }
 
+    /** Fills {@code target}, which has the size of {@code extent}. */
+    void copyPages(SpillExtent extent, MemorySegment target) {
+        for (int page = 0; (long) page * SpillExtent.PAGE_BYTES < target.byteSize(); page++) {
+            findSlot(extent, page).copyPage(extent, page, target.asSlice((long) page * SpillExtent.PAGE_BYTES));
+        }
+    }
+
     private Slot findSlot(SpillExtent extent, int page) {
         return slots[Math.floorMod(extent.hashCode() + (long) page, SLOT_COUNT)];
     }
@@ -53,6 +61,11 @@ final class SpillPageCache {
             loadPage(extent, requestedPage);
             LONG.set(bytes, offset, value);
             isDirty = true;
+        }
+
+        synchronized void copyPage(SpillExtent extent, int requestedPage, MemorySegment target) {
+            loadPage(extent, requestedPage);
+            MemorySegment.copy(MemorySegment.ofArray(bytes), 0, target, 0, Math.min(bytes.length, target.byteSize()));
         }
 
         private void loadPage(SpillExtent extent, int requestedPage) {

@@ -2,7 +2,6 @@ package com.sonmar.common.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,34 +12,30 @@ public final class SpillableLongs {
     public static final SpillableLongs EMPTY = new SpillableLongs(MemorySegment.NULL);
 
     private final MemorySegment segment;
-    private final @Nullable SpilledPages pages;
+    private final @Nullable SpilledLongs spilled;
     private final long length;
-
-    private record SpilledPages(SpillExtent extent, SpillPageCache cache) {}
 
     SpillableLongs(MemorySegment segment) {
         this.segment = segment;
-        pages = null;
+        spilled = null;
         length = segment.byteSize() / Long.BYTES;
     }
 
-    SpillableLongs(SpillExtent extent, SpillPageCache cache, long length) {
+    SpillableLongs(SpilledLongs spilled, long length) {
         segment = MemorySegment.NULL;
-        pages = new SpilledPages(extent, cache);
+        this.spilled = spilled;
         this.length = length;
     }
 
     public long getLong(long index) {
-        return pages == null
-                ? segment.getAtIndex(ValueLayout.JAVA_LONG, index)
-                : pages.cache.getLong(pages.extent, Objects.checkIndex(index, length));
+        return spilled == null ? segment.getAtIndex(ValueLayout.JAVA_LONG, index) : spilled.getLong(index);
     }
 
     public void setLong(long index, long value) {
-        if (pages == null) {
+        if (spilled == null) {
             segment.setAtIndex(ValueLayout.JAVA_LONG, index, value);
         } else {
-            pages.cache.setLong(pages.extent, Objects.checkIndex(index, length), value);
+            spilled.setLong(index, value);
         }
     }
 

@@ -91,7 +91,7 @@ public final class SpillableMemory {
         return LongMath.saturatedAdd(getBudgetBytes(), files.getLimitBytes());
     }
 
-    /** Returns an array of zeros, which is never evicted. */
+    /** Returns an array of zeros, which is never evicted. If it finds no room, it returns from its file once it is in use and there is some. */
     public SpillableLongs allocateLongs(long length) {
         long byteCount = length * Long.BYTES;
         MemorySegment segment = tryAllocateSegment(byteCount);
@@ -99,7 +99,8 @@ public final class SpillableMemory {
             return new SpillableLongs(segment.fill((byte) 0));
         }
         nativeMemory.requestCollectionIfDue(byteCount);
-        return new SpillableLongs(files.allocateExtent(byteCount, owner), pageCache.get(), length);
+        return new SpillableLongs(
+                new SpilledLongs(files.allocateExtent(byteCount, owner), pageCache.get(), this, length), length);
     }
 
     /** Returns a copy of the first {@code byteCount} of {@code bytes}. */
@@ -141,6 +142,11 @@ public final class SpillableMemory {
         return nativeMemory.getPool().getUsedBytes();
     }
 
+    /** Returns the native memory that other owners have and that cannot be evicted, including what awaits collection. */
+    public long getOtherOwnersBytes() {
+        return nativeMemory.getUnevictableBytes() - owner.unevictableBytes().get();
+    }
+
     /** Returns {@link #getNativeBytes} with the free space that is still resident. */
     public long getResidentBytes() {
         return nativeMemory.getPool().getResidentBytes();
@@ -169,17 +175,25 @@ public final class SpillableMemory {
         return tryAllocateSegment(byteCount) instanceof MemorySegment segment ? segment.asByteBuffer() : null;
     }
 
-    private @Nullable MemorySegment tryAllocateSegment(long byteCount) {
+    /** Returns an uninitialized segment that cannot be evicted, or null if there is no room. */
+    @Nullable
+    MemorySegment tryAllocateSegment(long byteCount) {
         if (byteCount == 0) {
             return MemorySegment.NULL;
         }
         AtomicLong usedBytes = quota.usedBytes;
+        AtomicLong ownerBytes = owner.unevictableBytes();
+        Runnable release = () -> {
+            usedBytes.addAndGet(-byteCount);
+            ownerBytes.addAndGet(-byteCount);
+        };
+        ownerBytes.addAndGet(byteCount);
         MemorySegment segment = usedBytes.addAndGet(byteCount) <= quota.limitBytes
                         || nativeMemory.getUnevictableBytes() + byteCount <= CONTENDED_FRACTION * getBudgetBytes()
-                ? nativeMemory.tryAllocate(byteCount, () -> usedBytes.addAndGet(-byteCount))
+                ? nativeMemory.tryAllocate(byteCount, release)
                 : null;
         if (segment == null) {
-            usedBytes.addAndGet(-byteCount);
+            release.run();
         }
         return segment;
     }

@@ -104,6 +104,31 @@ class SpillableMemoryTest {
     }
 
     @Test
+    void spilledArrayReturnsToMemoryOnceThereIsRoom() {
+        int length = 10 * LONGS_PER_PAGE + 3;
+        SpillableMemory memory = new SpillableMemory(2L * length * Long.BYTES, directory);
+        List<SpillableLongs> others = new ArrayList<>(List.of(memory.allocateLongs(2 * length)));
+        SpillableLongs longs = memory.withLossListener(() -> {}).allocateLongs(length);
+        LongStream.range(0, length).forEach(index -> longs.setLong(index, ~index));
+        assertThat(memory.getOtherOwnersBytes()).isZero();
+
+        others.clear();
+        for (int step = 0; step < 500 && memory.getSpilledBytes() > 0; step++) {
+            ManagementFactory.getMemoryMXBean().gc();
+            LongStream.range(0, length).parallel().forEach(index -> {
+                assertThat(longs.getLong(index)).isEqualTo(~index);
+                longs.setLong(index, index);
+                assertThat(longs.getLong(index)).isEqualTo(index);
+                longs.setLong(index, ~index);
+            });
+        }
+
+        assertThat(memory.getSpilledBytes()).isZero();
+        assertThat(memory.getOtherOwnersBytes()).isEqualTo(longs.getSizeInBytes());
+        assertThat(LongStream.range(0, length)).allMatch(index -> longs.getLong(index) == ~index);
+    }
+
+    @Test
     void spilledArrayKeepsItsValuesBeyondThePageCache() {
         SpillableLongs longs = new SpillableMemory(0, directory).allocateLongs(UNCACHED_LENGTH + 3);
         long[] indexes = random.longs(20_000, 0, longs.getLength()).distinct().toArray();

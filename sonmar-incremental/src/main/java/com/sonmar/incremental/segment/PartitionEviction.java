@@ -33,6 +33,31 @@ record PartitionEviction(List<SegmentStore> stores, SegmentBudget budget, ToLong
         return !returnWindows(nowNanos) || isScarce;
     }
 
+    /** Frees idle partitions, in the order of their last use, while the memory has more than {@code limitBytes}. */
+    void evictIdlePartitions(long limitBytes) {
+        long excessBytes = residentBytes.applyAsLong(Medium.MEMORY) - limitBytes;
+        if (excessBytes <= 0) {
+            return;
+        }
+        for (Candidate victim : listCandidates(Medium.MEMORY, System.nanoTime())
+                .filter(candidate -> candidate.storeBytes == 0)
+                .sorted(Comparator.comparingLong(candidate -> -candidate.idleNanos))
+                .toList()) {
+            long byteCount = victim.partition.getSizeInBytes();
+            if (excessBytes > 0 && byteCount > 0) {
+                excessBytes -= byteCount;
+                dropPartition(victim);
+            }
+        }
+    }
+
+    private static void dropPartition(Candidate victim) {
+        victim.store.getLoader().recordDrop(victim.partition);
+        victim.store
+                .getPartitions()
+                .removePartitions(partition -> partition.lastUseNanos() == victim.partition.lastUseNanos());
+    }
+
     /** Returns whether it has displaced a partition of a window. */
     private boolean displaceExcess(Medium medium, long nowNanos) {
         long excessBytes = residentBytes.applyAsLong(medium) - budget.getLimitBytes(medium);
@@ -53,10 +78,7 @@ record PartitionEviction(List<SegmentStore> stores, SegmentBudget budget, ToLong
                 if (victim.storeBytes > 0 && byteCount <= availableDiskBytes && tryMove(victim, Medium.DISK)) {
                     availableDiskBytes -= byteCount;
                 } else {
-                    victim.store.getLoader().recordDrop(victim.partition);
-                    victim.store
-                            .getPartitions()
-                            .removePartitions(partition -> partition.lastUseNanos() == victim.partition.lastUseNanos());
+                    dropPartition(victim);
                 }
             }
         }

@@ -6,6 +6,7 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
@@ -44,6 +45,9 @@ public final class SegmentStores implements AutoCloseable {
 
     /** Of the off-heap budget. The rest is for tails, key indexes and segments that await collection. */
     private static final double MEMORY_FRACTION = 0.62;
+
+    /** Of the off-heap budget. Idle rows stay only while the segments and all indexes take less. */
+    private static final double MAX_UNEVICTABLE_FRACTION = 0.7;
 
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(200);
     private static final Duration FOLD_INTERVAL = Duration.ofSeconds(2);
@@ -207,8 +211,12 @@ public final class SegmentStores implements AutoCloseable {
 
     /** If the budget displaces rows of a window, the columns that have been idle for {@code columnTimeout} go too, so that they fit again. */
     void evictPartitions(Duration columnTimeout) {
-        if (new PartitionEviction(streamCountedStores().toList(), budget, this::getSizeInBytes)
-                .evictPartitions(IDLE_TIMEOUT)) {
+        PartitionEviction eviction =
+                new PartitionEviction(streamCountedStores().toList(), budget, this::getSizeInBytes);
+        SpillableMemory memory = context.memory();
+        eviction.evictIdlePartitions(
+                (long) (MAX_UNEVICTABLE_FRACTION * memory.getBudgetBytes()) - memory.getOtherOwnersBytes());
+        if (eviction.evictPartitions(IDLE_TIMEOUT)) {
             stores.values().forEach(store -> store.getSource().getDemand().expireColumns(columnTimeout));
         }
     }

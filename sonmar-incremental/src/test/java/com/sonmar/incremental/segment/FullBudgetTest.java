@@ -89,6 +89,30 @@ class FullBudgetTest extends StoreFixture {
     }
 
     @Test
+    void onlyIdlePartitionsMakeRoomForIndexes() {
+        openEvents(2, 0);
+        checkPanel(300);
+        List<Partition> active = listPartitions();
+        checkPanel(600);
+        listPartitions()
+                .forEach(partition -> partition.lastUseNanos().addAndGet(-2 * Partition.ACTIVE_PERIOD.toNanos()));
+        List<Partition> all = listPartitions();
+        PartitionEviction eviction = new PartitionEviction(stores, budget, this::countBytes);
+
+        eviction.evictIdlePartitions(countBytes(Medium.MEMORY));
+        assertThat(listPartitions()).isEqualTo(all);
+
+        PartitionMap.recordUse(active);
+        eviction.evictIdlePartitions(0);
+        assertThat(listPartitions())
+                .filteredOn(partition -> partition.getRowCount() > 0)
+                .isNotEmpty()
+                .isSubsetOf(active);
+        checkResidentPanel(300);
+        checkPanel(600);
+    }
+
+    @Test
     void takesOverOnlyRowsThatFit() {
         openEvents(0.5, 1 << 28);
         checkPanel(10);

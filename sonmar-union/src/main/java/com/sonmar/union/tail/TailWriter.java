@@ -58,7 +58,7 @@ final class TailWriter {
         this.memory = memory;
         storesDigests = !KeyDigests.isIdentity(table);
         nextOffsets = startOffsets;
-        rowsByKey = new PartitionedKeyIndex(0, memory);
+        rowsByKey = new PartitionedKeyIndex(memory);
     }
 
     long getRowCount() {
