@@ -18,6 +18,8 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
@@ -55,14 +57,13 @@ public final class ArchiveReader {
 
     private static final int SKIP_BUFFER_BYTES = 64 << 10;
     private static final int CACHE_ENTRY_BYTES = 200;
-    private static final double SMALL_CACHE_FRACTION = 0.03;
 
     private final ObjectStore store;
     private final HedgedRequests hedging = new HedgedRequests();
     private final AsyncCache<String, ParquetFooter> footers =
-            Caches.create(SMALL_CACHE_FRACTION, ParquetFooter::estimateSizeInBytes);
-    private final AsyncCache<DeletionVector, RoaringBitmap> deletedRows =
-            Caches.create(SMALL_CACHE_FRACTION, bitmap -> CACHE_ENTRY_BYTES + bitmap.getLongSizeInBytes());
+            Caches.create(HeapLimit.PARQUET_FOOTERS.getBytes(), ParquetFooter::estimateSizeInBytes);
+    private final AsyncCache<DeletionVector, RoaringBitmap> deletedRows = Caches.create(
+            HeapLimit.DELETION_VECTORS.getBytes(), bitmap -> CACHE_ENTRY_BYTES + bitmap.getLongSizeInBytes());
     private final AsyncCache<ChunkRange, byte[]> chunks;
 
     private record ChunkRange(String path, long offset, int length, int checksum) {
@@ -96,7 +97,8 @@ public final class ArchiveReader {
     /** Creates a reader whose column chunks take at most {@code chunkCacheFraction} of the heap. */
     public ArchiveReader(ObjectStore store, double chunkCacheFraction) {
         this.store = store;
-        chunks = Caches.create(chunkCacheFraction, bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
+        chunks = Caches.create(
+                MemoryTree.PROCESS.getShareBytes(chunkCacheFraction), bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
     }
 
     /** Even a cache of size 0 keeps an entry until another thread evicts it. */

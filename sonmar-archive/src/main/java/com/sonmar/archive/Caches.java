@@ -1,6 +1,7 @@
 package com.sonmar.archive;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import com.sonmar.common.memory.MemoryTree;
@@ -15,24 +16,30 @@ public final class Caches {
 
     private Caches() {}
 
-    /** Returns a cache that holds at most {@code heapFraction} of the heap, by the estimates of {@code byteSize}, and less while requests need it. */
-    public static <K, V> AsyncCache<K, V> create(double heapFraction, ToLongFunction<V> byteSize) {
-        long maxBytes = MemoryTree.PROCESS.getShareBytes(heapFraction);
+    /** Returns a cache that holds at most {@code maxBytes}, by the estimates of {@code byteSize}, and less while requests need it. */
+    public static <K, V> AsyncCache<K, V> create(long maxBytes, ToLongFunction<V> byteSize) {
         AsyncCache<K, V> cache = Caffeine.newBuilder()
                 .executor(IO_EXECUTOR)
                 .maximumWeight(maxBytes)
                 .<K, V>weigher((key, value) -> (int) Math.min(Integer.MAX_VALUE, byteSize.applyAsLong(value)))
                 .buildAsync();
+        // The cache retains its synchronous view.
+        registerCache(cache.synchronous());
+        return cache;
+    }
+
+    /** Returns {@code cache}, whose weights are bytes. From now on it shrinks while requests need the heap. */
+    public static <K, V> Cache<K, V> registerCache(Cache<K, V> cache) {
         return MemoryTree.PROCESS
                 .getCaches()
                 .registerCache(
                         cache,
-                        maxBytes,
+                        getEviction(cache).getMaximum(),
                         target -> getEviction(target).weightedSize().orElseThrow(),
                         (target, limitBytes) -> getEviction(target).setMaximum(limitBytes));
     }
 
-    private static Policy.Eviction<?, ?> getEviction(AsyncCache<?, ?> cache) {
-        return cache.synchronous().policy().eviction().orElseThrow();
+    private static Policy.Eviction<?, ?> getEviction(Cache<?, ?> cache) {
+        return cache.policy().eviction().orElseThrow();
     }
 }

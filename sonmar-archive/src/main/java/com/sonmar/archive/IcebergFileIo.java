@@ -2,6 +2,7 @@ package com.sonmar.archive;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.HeapLimit;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -13,10 +14,10 @@ import org.apache.iceberg.io.PositionOutputStream;
 /** Iceberg's access to the object store. It transfers whole objects, and caches those that it read or wrote. */
 final class IcebergFileIo implements FileIO {
     private static final long serialVersionUID = 1L;
-    private static final double CACHE_FRACTION = 0.02;
 
     private final transient ObjectStore store;
-    private final transient AsyncCache<String, byte[]> contents = Caches.create(CACHE_FRACTION, bytes -> bytes.length);
+    private final transient AsyncCache<String, byte[]> contents =
+            Caches.create(HeapLimit.ICEBERG_FILES.getBytes(), bytes -> bytes.length);
 
     IcebergFileIo(ObjectStore store) {
         this.store = store;

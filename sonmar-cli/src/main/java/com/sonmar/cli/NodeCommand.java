@@ -2,6 +2,8 @@ package com.sonmar.cli;
 
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapRole;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
@@ -41,6 +43,15 @@ final class NodeCommand implements Callable<Integer> {
         if (exitOnEof) {
             startInputWatch();
         }
+        MemoryTree.PROCESS.setRole(
+                switch (settings.get(NodeSettings.ROLE)) {
+                    case GATEWAY -> HeapRole.GATEWAY;
+                    case WORKER -> HeapRole.WORKER;
+                    case SCANNER -> HeapRole.SCANNER;
+                    case TIERING -> HeapRole.TIERING;
+                    case LOG -> HeapRole.LOG;
+                    case METADATA, OBJECT_STORE -> HeapRole.OTHER;
+                });
         Node node = Node.start(settings, NodeAssembly::startRole);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
         throw node.waitForFatalError();

@@ -6,11 +6,12 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.sonmar.archive.Caches;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.WireCodec;
-import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.Stage;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The IDs of a gateway's recent panel templates, so that a refresh neither analyzes nor encodes its fragment. Thread-safe. */
 final class PanelIds {
-    private static final double HEAP_FRACTION = 0.02;
     private static final int ENTRY_BYTES = 1024;
 
     /** A smaller column of a join side costs less to hash than to remember. */
@@ -33,11 +33,11 @@ final class PanelIds {
 
     private static final Batch NO_ROWS = new Batch(List.of(), 0);
 
-    private final Cache<Key, PanelId> ids = Caffeine.newBuilder()
+    private final Cache<Key, PanelId> ids = Caches.registerCache(Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(MemoryTree.PROCESS.getShareBytes(HEAP_FRACTION))
+            .maximumWeight(HeapLimit.PANEL_IDS.getBytes())
             .weigher((Key _, PanelId id) -> id.sizeInBytes)
-            .build();
+            .build());
 
     private final Cache<Vector, HashCode> columnDigests =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();

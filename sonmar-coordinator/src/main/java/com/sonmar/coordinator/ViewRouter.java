@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.SingleFlight;
-import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.dispatch.CacheClient;
 import com.sonmar.execution.aggregate.ChangeCursor;
@@ -36,10 +36,8 @@ final class ViewRouter {
     /** A larger state stays on the workers that scanned it. */
     private static final long MAX_SEED_BYTES = 32 << 20;
 
-    private static final double MIRROR_HEAP_FRACTION = 0.25;
-
     private final CacheClient cache;
-    private final ViewMirrors mirrors = new ViewMirrors(MemoryTree.PROCESS.getShareBytes(MIRROR_HEAP_FRACTION));
+    private final ViewMirrors mirrors = new ViewMirrors(HeapLimit.VIEW_MIRRORS.getBytes());
     private final PanelIds panelIds = new PanelIds();
     private final LatestRows latestRows = new LatestRows();
     private final FallbackScans fallbackScans = new FallbackScans();

@@ -3,6 +3,7 @@ package com.sonmar.incremental;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
@@ -93,7 +94,7 @@ public final class FragmentCache implements AutoCloseable {
             Settings settings) {
         committedPositions =
                 () -> Positions.of(Futures.getResult(log.runCutRound()).positions());
-        budgetBytes = MemoryTree.PROCESS.getShareBytes(settings.get(IncrementalSettings.HEAP_FRACTION));
+        budgetBytes = HeapLimit.getConfiguredBytes(settings, IncrementalSettings.HEAP_FRACTION);
         runningMemory = new MemoryPool(
                 MemoryTree.PROCESS,
                 (long) (RUNNING_FRACTION * budgetBytes),
@@ -110,7 +111,14 @@ public final class FragmentCache implements AutoCloseable {
                 (long) (MAX_VIEW_FRACTION * budgetBytes),
                 threads);
         cubes = new Cubes(new CubeContext(
-                context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
+                context.snapshots(),
+                committedPositions,
+                scanner,
+                peers,
+                scheduler,
+                context.memory(),
+                runningMemory,
+                threads));
         smallTables = new SmallTables(context, tails, (long) (SMALL_TABLE_FRACTION * budgetBytes));
         evictOverBudget();
         repeatUntilClosed(EVICTION_INTERVAL, this::evictOverBudget);

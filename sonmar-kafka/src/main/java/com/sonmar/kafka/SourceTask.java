@@ -7,6 +7,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.kafka.client.ClientFactory;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.client.SourceStoppedException;
@@ -29,6 +32,9 @@ final class SourceTask implements Runnable {
     private static final Duration CONFLICT_DELAY = Duration.ofMillis(100);
 
     private static final int MIN_BATCH_BYTES = 64 << 10;
+
+    /** About how many batches a task buffers before it decodes one. */
+    private static final long BUFFERED_BATCH_COUNT = 4;
 
     private final TaskId id;
     private final SourceOptions options;
@@ -93,6 +99,16 @@ final class SourceTask implements Runnable {
                 HeapLimit.KAFKA_BATCHES.getBytes() / Math.max(1, gatewayTaskCount.getAsInt()),
                 MIN_BATCH_BYTES,
                 DecodedBatch.MAX_BATCH_BYTES);
+        MemoryAccount account = MemoryTree.PROCESS.getAccount(MemoryUse.KAFKA_BATCHES);
+        account.addBytes(BUFFERED_BATCH_COUNT * maxBatchBytes);
+        try {
+            copyWithReaders(progress, maxBatchBytes);
+        } finally {
+            account.addBytes(-BUFFERED_BATCH_COUNT * maxBatchBytes);
+        }
+    }
+
+    private void copyWithReaders(TaskProgress progress, int maxBatchBytes) {
         ClientFactory.callWithClients(options, services.secrets(), clients -> {
             TaskReaders.runWithReaders(id, clients, maxBatchBytes, progress, readers -> {
                 try {

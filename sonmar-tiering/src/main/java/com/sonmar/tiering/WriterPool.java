@@ -23,7 +23,7 @@ public final class WriterPool implements AutoCloseable {
     private static final long MAX_BUFFER_BYTES = 256L << 20;
 
     /** The total size of the files that are uploaded after their job has left its thread. */
-    private static final long MAX_UPLOAD_BYTES = HeapLimit.WRITER_BUFFERS.getBytes() / 8;
+    private static final long MAX_UPLOAD_BYTES = HeapLimit.WRITER_UPLOADS.getBytes();
 
     private final ExecutorService executor;
     private final Semaphore uploadBytes = new Semaphore(Ints.saturatedCast(MAX_UPLOAD_BYTES));

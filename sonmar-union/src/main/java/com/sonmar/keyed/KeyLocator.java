@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
+import com.sonmar.archive.Caches;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
@@ -40,14 +41,16 @@ public final class KeyLocator {
             .buildAsync();
 
     /** The results of {@link #findSupersededRows} by end position. Neither the maps nor the bitmaps change. */
-    private final Cache<RangeStart, NavigableMap<Long, RoaringBitmap>> supersededRows = Caffeine.newBuilder()
-            .expireAfterAccess(Duration.ofMinutes(1))
-            .maximumWeight(HeapLimit.SUPERSEDED_ROWS.getBytes())
-            .<RangeStart, NavigableMap<Long, RoaringBitmap>>weigher((_, rowsByEnd) -> rowsByEnd.values().stream()
-                    .mapToInt(rows -> ENTRY_BYTES + rows.getSizeInBytes())
-                    .sum())
-            .executor(Runnable::run)
-            .build();
+    private final Cache<RangeStart, NavigableMap<Long, RoaringBitmap>> supersededRows =
+            Caches.registerCache(Caffeine.newBuilder()
+                    .expireAfterAccess(Duration.ofMinutes(1))
+                    .maximumWeight(HeapLimit.SUPERSEDED_ROWS.getBytes())
+                    .<RangeStart, NavigableMap<Long, RoaringBitmap>>weigher(
+                            (_, rowsByEnd) -> rowsByEnd.values().stream()
+                                    .mapToInt(rows -> ENTRY_BYTES + rows.getSizeInBytes())
+                                    .sum())
+                    .executor(Runnable::run)
+                    .build());
 
     private record RangeStart(String path, long position) {}
 

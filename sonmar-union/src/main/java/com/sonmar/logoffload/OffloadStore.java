@@ -19,6 +19,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -60,7 +61,6 @@ public final class OffloadStore {
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d+)-(\\d+)(?:-table(\\d+))?$");
     private static final Pattern BACKUP_INDEX_NAME = Pattern.compile("/index-(\\d{1,18})/[^/]+$");
     private static final int REQUEST_PARALLELISM = 16;
-    private static final double CACHE_FRACTION = 0.02;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
     /** A read fetches whole blocks, so it exceeds its requested size by about this much for each table. */
@@ -84,7 +84,8 @@ public final class OffloadStore {
     private final Map<String, RangeSet<Long>> retainedPositions = new ConcurrentHashMap<>();
 
     private final AsyncCache<String, Index> indexes = Caches.create(
-            CACHE_FRACTION, index -> ENTRY_OVERHEAD_BYTES * (index.blocks().size() + 4L));
+            HeapLimit.OFFLOAD_INDEXES.getBytes(),
+            index -> ENTRY_OVERHEAD_BYTES * (index.blocks().size() + 4L));
 
     /** @param blocks in order of their first position */
     private record Index(List<Block> blocks) {}

@@ -78,7 +78,7 @@ public final class ColumnCache implements AutoCloseable {
         long diskBytes = settings.get(ArchiveSettings.DISK_CACHE_SIZE);
         disk = new DiskCache<>(directory, diskBytes);
         diskMisses = new MissHistory<>(diskBytes);
-        long heapBytes = MemoryTree.PROCESS.getShareBytes(settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
+        long heapBytes = HeapLimit.getConfiguredBytes(settings, ArchiveSettings.HEAP_CACHE_FRACTION);
         heap = MemoryTree.PROCESS
                 .getCaches()
                 .registerCache(

@@ -13,13 +13,14 @@ import java.util.function.ToLongFunction;
 
 /** Divides among the caches of a {@link MemoryTree} what its accounts leave. Each gives back in proportion to its size. Thread-safe. */
 public final class CacheShares {
-    /** Of a cache's maximum. Refreshes and lookups need their metadata also under pressure. */
+    /** Of a cache's maximum, within {@link HeapLimit#CACHE_MINIMUMS}. Refreshes and lookups need their metadata also under pressure. */
     private static final double MINIMUM_FRACTION = 0.125;
 
     /** Of the heap. A request resizes the caches itself if the accounts have grown by this much. */
     private static final double STEP_FRACTION = 1.0 / 32;
 
     private final long stepBytes;
+    private final double totalMinimumBytes;
     private final LongSupplier availableBytes;
 
     /** Lock-free, because the simulations of one JVM share it and must not wake each other. */
@@ -48,8 +49,8 @@ public final class CacheShares {
             return target == null ? 0 : sizeGetter.applyAsLong(target);
         }
 
-        void setLimit(long availableBytes) {
-            long newLimitBytes = Math.clamp(availableBytes, (long) (MINIMUM_FRACTION * maxBytes), maxBytes);
+        void setLimit(long availableBytes, double minimumFraction) {
+            long newLimitBytes = Math.clamp(availableBytes, (long) (minimumFraction * maxBytes), maxBytes);
             C target = cache.get();
             if (target != null && newLimitBytes != limitBytes) {
                 limitBytes = newLimitBytes;
@@ -61,6 +62,7 @@ public final class CacheShares {
     CacheShares(long heapBytes, LongSupplier availableBytes) {
         this.availableBytes = availableBytes;
         stepBytes = (long) (STEP_FRACTION * heapBytes);
+        totalMinimumBytes = HeapLimit.CACHE_MINIMUMS.peakFraction * heapBytes;
         thresholdBytes = stepBytes;
     }
 
@@ -97,9 +99,12 @@ public final class CacheShares {
                 totalBytes += size;
             }
             long freeBytes = availableBytes.getAsLong() - totalBytes;
+            long totalMaxBytes =
+                    current.stream().mapToLong(share -> share.maxBytes).sum();
+            double minimumFraction = Math.min(MINIMUM_FRACTION, totalMinimumBytes / Math.max(1, totalMaxBytes));
             for (int index = 0; index < sizes.length; index++) {
                 double weight = freeBytes >= 0 || totalBytes == 0 ? 1 : (double) sizes[index] / totalBytes;
-                current.get(index).setLimit(sizes[index] + (long) (weight * freeBytes));
+                current.get(index).setLimit(sizes[index] + (long) (weight * freeBytes), minimumFraction);
             }
         } finally {
             resizeLock.unlock();

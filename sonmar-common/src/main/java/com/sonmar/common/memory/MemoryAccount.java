@@ -20,7 +20,7 @@ public final class MemoryAccount {
     /** Only its account's limit refuses a request of this size, such as the statement that a driver prepares for COMMIT. */
     private static final int MAX_SMALL_BYTES = 64 << 10;
 
-    /** Of the limit. Other accounts cannot take this part. */
+    /** Of the limit. This part is served until the heap is full. */
     private static final double MINIMUM_FRACTION = 0.125;
 
     /** Of the limit; see {@link MemoryTree#runBlockedWrite}. A larger read takes the reserve alone. */
@@ -55,7 +55,7 @@ public final class MemoryAccount {
 
     /** Returns the most that one request counts as. */
     public long getMaxRequestBytes() {
-        return maxRequestBytes;
+        return Math.min(maxRequestBytes, tree.getMaxRequestBytes());
     }
 
     public long getUsedBytes() {
@@ -74,7 +74,8 @@ public final class MemoryAccount {
     public boolean tryAddBytes(long byteCount) {
         synchronized (tree) {
             long totalBytes = usedBytes.get() + byteCount;
-            if (totalBytes > limitBytes || (totalBytes > minimumBytes && tree.isUnderPressure(byteCount))) {
+            if (totalBytes > limitBytes
+                    || (totalBytes > minimumBytes ? tree.isUnderPressure(byteCount) : tree.isFull(byteCount))) {
                 return false;
             }
             addBytes(byteCount);
@@ -140,7 +141,8 @@ public final class MemoryAccount {
             }
             Request request = new Request(byteCount);
             long totalBytes = usedBytes.get() + request.countedBytes;
-            boolean isGuaranteed = byteCount <= MAX_SMALL_BYTES || totalBytes <= minimumBytes;
+            boolean isGuaranteed =
+                    byteCount <= MAX_SMALL_BYTES || (totalBytes <= minimumBytes && !tree.isFull(request.countedBytes));
             if (totalBytes > limitBytes || (!isGuaranteed && !tree.canRetain(request.countedBytes))) {
                 return null;
             }
@@ -166,12 +168,14 @@ public final class MemoryAccount {
 
         Request(long requestedBytes) {
             this.requestedBytes = requestedBytes;
-            countedBytes = Math.min(requestedBytes, maxRequestBytes);
+            countedBytes = Math.min(requestedBytes, getMaxRequestBytes());
         }
 
         boolean tryGrant() {
             long accountBytes = usedBytes.get();
-            if (accountBytes + countedBytes > minimumBytes && tree.isExhausted(countedBytes)) {
+            if (accountBytes + countedBytes > minimumBytes
+                    ? tree.isExhausted(countedBytes)
+                    : tree.isFull(countedBytes)) {
                 return false;
             }
             Request oldest = pendingRequests.getFirst();

@@ -20,14 +20,15 @@ import java.util.function.BooleanSupplier;
  * the only queue in which requests wait for bytes. Thread-safe.
  *
  * <p>Under pressure, each account admits one request beyond its minimum. Such a request waits only for holders of its own account, as it
- * would at the account's limit, so pressure adds no deadlock. Only the minimums are served once the heap is exhausted.
+ * would at the account's limit, so pressure adds no deadlock. Only the minimums are served once the heap is exhausted, and nothing once it
+ * is full: then the accounts hold all that the buffers of the node's {@link HeapRole} leave.
  */
 public final class MemoryTree {
     /** The nodes that tests run in one JVM share its heap, and therefore this tree. */
     public static final MemoryTree PROCESS = new MemoryTree(Runtime.getRuntime().maxMemory());
 
-    /** What an idle node holds. The following fractions are of the rest of the heap. */
-    private static final long IDLE_BYTES = 32 << 20;
+    /** What an idle node holds. The following fractions are of the rest of the heap, and are lower if the role's buffers require that. */
+    static final long IDLE_BYTES = 32 << 20;
 
     private static final double PRESSURE_FRACTION = 0.5;
 
@@ -35,6 +36,12 @@ public final class MemoryTree {
     private static final double RETENTION_FRACTION = 0.7;
 
     private static final double EXHAUSTION_FRACTION = 0.85;
+
+    /** Of the capacity. The rest is for the accounts' minimums. */
+    private static final double MAX_EXHAUSTION_FRACTION = 0.95;
+
+    /** Of the capacity. */
+    private static final double MAX_PRESSURE_FRACTION = 0.8;
 
     private final long heapBytes;
     private final long usableBytes;
@@ -47,6 +54,10 @@ public final class MemoryTree {
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
     private volatile int waiterCount;
+    private volatile Thresholds thresholds;
+
+    /** Bounds of the sum of all accounts, in bytes. */
+    private record Thresholds(long pressure, long retention, long exhaustion, long capacity) {}
 
     private static final class Waiter {
         final BooleanSupplier grant;
@@ -60,10 +71,16 @@ public final class MemoryTree {
     public MemoryTree(long heapBytes) {
         this.heapBytes = heapBytes;
         usableBytes = heapBytes - Math.min(IDLE_BYTES, heapBytes / 8);
-        caches = new CacheShares(heapBytes, () -> (long) (RETENTION_FRACTION * usableBytes) - usedBytes.get());
+        thresholds = computeThresholds(HeapRole.OTHER);
+        caches = new CacheShares(heapBytes, () -> thresholds.retention - usedBytes.get());
         for (MemoryUse use : MemoryUse.values()) {
             accounts.put(use, new MemoryAccount(this, use, heapBytes));
         }
+    }
+
+    /** Withholds the buffers of {@code role} from the accounts and the caches. A process that runs one node calls it before its start. */
+    public void setRole(HeapRole role) {
+        thresholds = computeThresholds(role);
     }
 
     public MemoryAccount getAccount(MemoryUse use) {
@@ -74,7 +91,7 @@ public final class MemoryTree {
         return caches;
     }
 
-    /** Returns the size of a pool or cache whose setting is {@code heapFraction}. */
+    /** Only {@link HeapLimit} derives limits from the heap's size. */
     public long getShareBytes(double heapFraction) {
         return (long) (heapFraction * heapBytes);
     }
@@ -90,12 +107,17 @@ public final class MemoryTree {
 
     /** Returns whether work should spill, or take turns, rather than hold {@code additionalBytes} more. */
     public boolean isUnderPressure(long additionalBytes) {
-        return usedBytes.get() + additionalBytes > PRESSURE_FRACTION * usableBytes;
+        return usedBytes.get() + additionalBytes > thresholds.pressure;
     }
 
     /** Returns whether only a reserved minimum may grow by {@code additionalBytes}. */
     public boolean isExhausted(long additionalBytes) {
-        return usedBytes.get() + additionalBytes > EXHAUSTION_FRACTION * usableBytes;
+        return usedBytes.get() + additionalBytes > thresholds.exhaustion;
+    }
+
+    /** Returns whether not even a reserved minimum may grow by {@code additionalBytes}. */
+    public boolean isFull(long additionalBytes) {
+        return usedBytes.get() + additionalBytes > thresholds.capacity;
     }
 
     /**
@@ -146,7 +168,12 @@ public final class MemoryTree {
     }
 
     boolean canRetain(long additionalBytes) {
-        return usedBytes.get() + additionalBytes <= RETENTION_FRACTION * usableBytes;
+        return usedBytes.get() + additionalBytes <= thresholds.retention;
+    }
+
+    /** Returns the most that one request counts as, so that it is admitted beside what an idle node retains. */
+    long getMaxRequestBytes() {
+        return thresholds.exhaustion / 4 * 3;
     }
 
     boolean hasBlockedWrite() {
@@ -160,6 +187,17 @@ public final class MemoryTree {
         } else {
             admitWaiters();
         }
+    }
+
+    private Thresholds computeThresholds(HeapRole role) {
+        long capacityBytes = Math.max(0, usableBytes - getShareBytes(role.getBufferFraction()));
+        long exhaustionBytes =
+                (long) Math.min(EXHAUSTION_FRACTION * usableBytes, MAX_EXHAUSTION_FRACTION * capacityBytes);
+        return new Thresholds(
+                (long) Math.min(PRESSURE_FRACTION * usableBytes, MAX_PRESSURE_FRACTION * capacityBytes),
+                Math.min((long) (RETENTION_FRACTION * usableBytes), exhaustionBytes),
+                exhaustionBytes,
+                capacityBytes);
     }
 
     private boolean admitWaitersOnce() {

@@ -16,6 +16,7 @@ public enum MemoryUse {
 
     LOG_ENTRIES("large log entries", 0.125, Duration.ofMinutes(2)),
     CHANGE_BATCHES("large batches of changes", 0.125, Duration.ofSeconds(30)),
+    LARGE_VALUES("loads of large values", 0.125, Duration.ofSeconds(30)),
     ROW_GROUPS("large row groups", 0.125, 0.6, Duration.ofMinutes(10)),
     MANIFESTS("manifest rewrites", 0.25, Duration.ofMinutes(10)),
     KEY_INDEXES("key index builds", 0.05, Duration.ofMinutes(10)),
@@ -23,6 +24,7 @@ public enum MemoryUse {
 
     /** The fixed cost of each tail and of each of its chunks. */
     TAILS("tails", 0.25, Duration.ZERO),
+    KAFKA_BATCHES("Kafka batches", 0.125, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.
     QUERIES("queries", 1, Duration.ZERO),
     WRITES("writes", 1, Duration.ZERO),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.settings.Settings;
@@ -78,7 +79,7 @@ public final class MemoryPool {
     public static MemoryPool create(Settings settings, Path spillDirectory) {
         return new MemoryPool(
                 MemoryTree.PROCESS,
-                MemoryTree.PROCESS.getShareBytes(settings.get(ExecutionSettings.HEAP_FRACTION)),
+                HeapLimit.getConfiguredBytes(settings, ExecutionSettings.HEAP_FRACTION),
                 settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
                 new SpillSpace(spillDirectory, settings.get(ExecutionSettings.SPILL_LIMIT)),
                 new LargeQueryQueue(
@@ -171,7 +172,7 @@ public final class MemoryPool {
 
     boolean hasRoom(Share share, long additionalBytes) {
         if (tree != null && tree.isExhausted(additionalBytes)) {
-            return fitsReserve(share, additionalBytes, 1);
+            return fitsReserve(share, additionalBytes, 1) && !tree.isFull(additionalBytes);
         }
         long totalBytes = getReservedBytes() + additionalBytes;
         return switch (share) {

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.cube;
 
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableSnapshots;
@@ -16,4 +17,5 @@ public record CubeContext(
         CachePeers peers,
         RowScheduler scheduler,
         SpillableMemory memory,
+        MemoryPool runningMemory,
         Executor threads) {}

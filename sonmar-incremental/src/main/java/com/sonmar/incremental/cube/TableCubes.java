@@ -85,33 +85,36 @@ final class TableCubes {
                 .add(slice)));
         TableCut cut = newestCut.withPositions(context.committedPositions().get());
         groups.forEach((group, slicesByCube) -> {
-            SliceAggregation aggregation = new SliceAggregation(slicesByCube);
-            CacheResult delta = CacheResult.catchFailure(() -> context.peers()
-                    .computeDelta(
-                            new CacheRequest.Delta(
-                                    cut,
-                                    cut.listShards(),
-                                    new DeltaInput.Unprepared(aggregation.createFragment(cut.getDefinition())),
-                                    List.of(new ChangeWindow(aggregation.getTimes(), group.positions)),
-                                    TimeRanges.NONE,
-                                    null,
-                                    TimeRanges.NONE,
-                                    LoadPolicy.WAITING,
-                                    Medium.MEMORY),
-                            new MemoryBudget(Long.MAX_VALUE)));
-            checkState(
-                    delta.getRemoved().isEmpty(),
-                    "the log went backwards from %s to %s",
-                    group.positions,
-                    cut.positions());
-            for (SliceAggregation.Output output : aggregation.divideOutput(delta.getAdded())) {
-                if (delta.hasOutput() && !output.isOversized()) {
-                    Cube.States previous = requireNonNull(
-                            requireNonNull(statesByCube.get(output.cube())).get(output.slice()));
-                    output.cube()
-                            .addStates(output.slice(), previous.segments(), output.decodeStates(), cut.positions());
-                } else if (delta.getOutcome() != CacheOutcome.FAILED) {
-                    output.cube().removeSlice(output.slice());
+            try (MemoryBudget memory = context.runningMemory().createBudget()) {
+                SliceAggregation aggregation = new SliceAggregation(slicesByCube);
+                CacheResult delta = CacheResult.catchFailure(() -> context.peers()
+                        .computeDelta(
+                                new CacheRequest.Delta(
+                                        cut,
+                                        cut.listShards(),
+                                        new DeltaInput.Unprepared(aggregation.createFragment(cut.getDefinition())),
+                                        List.of(new ChangeWindow(aggregation.getTimes(), group.positions)),
+                                        TimeRanges.NONE,
+                                        null,
+                                        TimeRanges.NONE,
+                                        LoadPolicy.WAITING,
+                                        Medium.MEMORY),
+                                memory));
+                checkState(
+                        delta.getRemoved().isEmpty(),
+                        "the log went backwards from %s to %s",
+                        group.positions,
+                        cut.positions());
+                for (SliceAggregation.Output output : aggregation.divideOutput(delta.getAdded())) {
+                    if (delta.hasOutput() && !output.isOversized()) {
+                        Cube.States previous = requireNonNull(
+                                requireNonNull(statesByCube.get(output.cube())).get(output.slice()));
+                        output.cube()
+                                .addStates(output.slice(), previous.segments(), output.decodeStates(), cut.positions());
+                    } else if (delta.getOutcome() != CacheOutcome.FAILED
+                            && delta.getOutcome() != CacheOutcome.MEMORY_IN_USE) {
+                        output.cube().removeSlice(output.slice());
+                    }
                 }
             }
         });

@@ -3,6 +3,7 @@ package com.sonmar.incremental.segment;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.memory.MemoryTree;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class ColumnIndexes {
 
     private static final int BLOCK_BYTES = 128;
 
-    private final long maxBytes;
+    private long maxBytes;
 
     /** The indexes that have slices, by the time at which they were added. Edges move, so the first are usually the least useful. */
     private final Queue<Entry> entries = new ArrayDeque<>();
@@ -61,6 +62,9 @@ final class ColumnIndexes {
 
     ColumnIndexes(long maxBytes) {
         this.maxBytes = maxBytes;
+        MemoryTree.PROCESS
+                .getCaches()
+                .registerCache(this, maxBytes, ColumnIndexes::getSizeInBytes, ColumnIndexes::setLimit);
     }
 
     /** Returns the greatest number of slices of a block of the packed column at {@code columnIndex}. */
@@ -113,18 +117,28 @@ final class ColumnIndexes {
                         pool);
     }
 
-    /** Frees the rollups and the slices that are idle. */
+    /** Frees the rollups and the slices that are idle or exceed the limit. */
     synchronized void evictIndexes() {
         long nowNanos = System.nanoTime();
         rollupOwners.removeIf(index -> {
-            boolean isIdle = nowNanos - index.lastRollupReadNanos > IDLE_TIMEOUT.toNanos();
-            if (isIdle) {
+            boolean isEvicted =
+                    nowNanos - index.lastRollupReadNanos > IDLE_TIMEOUT.toNanos() || rollupByteCount > maxBytes;
+            if (isEvicted) {
                 index.rollups = null;
                 addRollupBytes(index, -index.rollupBytes);
             }
-            return isIdle;
+            return isEvicted;
         });
         evictSlices();
+    }
+
+    private synchronized long getSizeInBytes() {
+        return byteCount;
+    }
+
+    private synchronized void setLimit(long limitBytes) {
+        maxBytes = limitBytes;
+        evictIndexes();
     }
 
     /** Returns null if the rollups have no room. */

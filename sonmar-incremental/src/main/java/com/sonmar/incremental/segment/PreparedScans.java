@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Equivalence;
 import com.google.common.primitives.Ints;
+import com.sonmar.archive.Caches;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.request.DeltaInput;
@@ -22,12 +23,12 @@ final class PreparedScans {
     private record Entry(PreparedScan scan, long sizeInBytes) {}
 
     PreparedScans(long maxBytes) {
-        entries = Caffeine.newBuilder()
+        entries = Caches.registerCache(Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .maximumWeight(maxBytes)
                 .weigher((Equivalence.Wrapper<Fragment> _, Entry entry) -> Ints.saturatedCast(entry.sizeInBytes))
-                .build();
+                .build());
     }
 
     PreparedScan getOrCreateScan(DeltaInput input, TableDefinition storeTable) {

@@ -6,6 +6,9 @@ import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.incremental.request.Medium;
@@ -52,13 +55,19 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                 .toList();
         for (List<ShardRun> runs :
                 Batching.divideByWeight(openRuns(), run -> computeWeight(run.rows), 2L * MAX_BUFFERED_ROW_COUNT)) {
-            List<EncodedBatch> rows = mapConcurrently(runs, run -> readRun(run.rows, run.shard));
-            partitions = source
-                    .createPartitionWriter(columns)
-                    .addRows(partitions, new SignedRows(rows, List.of()), cut.positions())
-                    .stream()
-                    .flatMap(List::stream)
-                    .toList();
+            long excessBytes = runs.stream()
+                    .mapToLong(run -> ExcessBytes.estimateExcess(cut.getDefinition(), run.rows, columns))
+                    .sum();
+            try (MemoryReservation _ =
+                    MemoryTree.PROCESS.getAccount(MemoryUse.LARGE_VALUES).reserveBytes(excessBytes)) {
+                List<EncodedBatch> rows = mapConcurrently(runs, run -> readRun(run.rows, run.shard));
+                partitions = source
+                        .createPartitionWriter(columns)
+                        .addRows(partitions, new SignedRows(rows, List.of()), cut.positions())
+                        .stream()
+                        .flatMap(List::stream)
+                        .toList();
+            }
         }
         return partitions;
     }

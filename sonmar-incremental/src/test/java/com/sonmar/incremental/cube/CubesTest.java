@@ -12,6 +12,7 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.RowRestriction;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.LocalWorker;
@@ -77,6 +78,7 @@ class CubesTest {
                 worker,
                 context.scheduler(),
                 context.memory(),
+                new MemoryPool(1 << 28, 1 << 28, null),
                 task -> executor.execute(task)));
     }
 

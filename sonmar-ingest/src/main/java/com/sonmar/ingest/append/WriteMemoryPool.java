@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the request limit; the others wait.
  */
 public final class WriteMemoryPool {
-    /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. They never give way to the node's other accounts. */
+    /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. They give way to the node's other accounts only if its heap is full. */
     private static final long SMALL_REQUEST_BYTES = 1 << 20;
 
     /** Its reservations need not be closed, since its counters cannot reach its size. */
@@ -201,9 +201,11 @@ public final class WriteMemoryPool {
 
         private boolean fitsPool(long bytes) {
             return heldBytes + bytes <= SMALL_REQUEST_BYTES
-                    ? usedPoolBytes + bytes <= poolBytes
+                    ? usedPoolBytes + bytes <= poolBytes && !tree.isFull(bytes)
                     : usedPoolBytes + bytes <= poolBytes - poolBytes / 8
-                            && (usedPoolBytes + bytes <= poolBytes / 4 || !tree.isUnderPressure(bytes));
+                            && !(usedPoolBytes + bytes <= poolBytes / 4
+                                    ? tree.isFull(bytes)
+                                    : tree.isUnderPressure(bytes));
         }
 
         private void waitForMemory(long bytes) {
