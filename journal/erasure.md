@@ -21,7 +21,7 @@ slower for it, and one `DELETE` must not restart the dashboards: a cold start ta
 3. It takes the table's erasure lease, finds the rows in the head snapshot by their times and identities, and writes the next snapshot.
 4. That pointer is a pending catalog change, and the transaction's commit record is its barrier.
 
-Identities survive tiering and compaction, so after a concurrent commit only the new files are searched, and the snapshot is written again. A missing row is the only conflict.
+Identities survive tiering and compaction, so after a concurrent commit only the new files are searched, and the snapshot is [written again](archive-conflicts.md). A missing row is the only conflict.
 A statement whose count the client has not seen then runs again under the lease; anything else fails with `40001`.
 
 A `DELETE` by time would list billions of identities. The workers count its rows instead, with the highest offset in each bucket, and then count all rows from the earliest to the latest of

@@ -109,8 +109,9 @@ public final class Archive {
     }
 
     /** Writes the snapshot that applies {@code change} to that of {@code parent}. The caller commits it, in place of exactly that one. */
-    public ArchivePointer writeSnapshot(ObjectLocations locations, TableEntry parent, SnapshotChange change) {
-        return new SnapshotWriter(this, locations, parent).writeSnapshot(change);
+    public ArchivePointer writeSnapshot(
+            ObjectLocations locations, TableEntry parent, SnapshotChange change, DeletionVectorWriter vectorWriter) {
+        return new SnapshotWriter(this, locations, parent).writeSnapshot(change, vectorWriter);
     }
 
     public ImportLedger loadLedger(TableEntry entry) {

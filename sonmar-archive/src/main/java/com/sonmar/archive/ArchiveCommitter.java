@@ -1,6 +1,7 @@
 package com.sonmar.archive;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.metadata.ArchivePointer;
@@ -9,12 +10,14 @@ import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.metadata.TaskLeases;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ public final class ArchiveCommitter {
 
     private final Archive archive;
     private final CatalogStore catalogStore;
+    private final TaskLeases leases;
     private final TaskLease lease;
     private final ObjectLocations locations;
 
@@ -43,7 +47,16 @@ public final class ArchiveCommitter {
                 Predicate<Catalog> precondition, @Nullable ArchivePointer expectedPointer, ArchivePointer newPointer);
     }
 
-    public ArchiveCommitter(Archive archive, CatalogStore catalogStore, TaskLease lease, ObjectLocations locations) {
+    /** Adapts a change to the commits that other writers have made since its base. */
+    @FunctionalInterface
+    public interface Rebaser {
+        /** Returns the change as if it had been computed from {@code head}, or nothing if no part of it is valid there. */
+        Optional<SnapshotChange> rebaseChange(TableEntry head);
+    }
+
+    public ArchiveCommitter(
+            Archive archive, CatalogStore catalogStore, TaskLeases leases, TaskLease lease, ObjectLocations locations) {
+        this.leases = leases;
         this.archive = archive;
         this.catalogStore = catalogStore;
         this.lease = lease;
@@ -56,38 +69,66 @@ public final class ArchiveCommitter {
      * attempt is still in flight when it returns or throws.
      */
     public Catalog commitChange(TableEntry base, SnapshotChange change) {
-        return commitChange(
-                base,
-                change,
-                (precondition, expectedPointer, newPointer) -> catalogStore.commitArchive(
-                        base.definition().id(),
-                        precondition,
-                        expectedPointer,
-                        newPointer,
-                        lease,
-                        change.isContentChange()));
+        return commitChange(base, change, createPointerWriter(base, change));
     }
 
     /** Like {@link #commitChange(TableEntry, SnapshotChange)}, with the caller's compare-and-set. */
     public Catalog commitChange(TableEntry base, SnapshotChange change, PointerWriter writer) {
+        return commitAtHead(
+                base,
+                head -> {
+                    checkApplicable(base, head, change);
+                    return change;
+                },
+                writer);
+    }
+
+    /** Like {@link #commitChange(TableEntry, SnapshotChange)}, but on a later snapshot it commits what {@code rebaser} returns. */
+    public Catalog commitWithRebase(TableEntry base, SnapshotChange change, Rebaser rebaser) {
+        return commitAtHead(
+                base,
+                head -> {
+                    checkEntry(base, head, change);
+                    return Objects.equals(base.archive(), head.archive())
+                            ? change
+                            : rebaser.rebaseChange(head)
+                                    .orElseThrow(
+                                            () -> createConflictError(head, "the inputs of the change were replaced"));
+                },
+                createPointerWriter(base, change));
+    }
+
+    private PointerWriter createPointerWriter(TableEntry base, SnapshotChange change) {
+        return (precondition, expectedPointer, newPointer) -> catalogStore.commitArchive(
+                base.definition().id(), precondition, expectedPointer, newPointer, lease, change.isContentChange());
+    }
+
+    /** {@code getChange} returns the change for a head, or throws. */
+    private Catalog commitAtHead(
+            TableEntry base, Function<TableEntry, SnapshotChange> getChange, PointerWriter writer) {
         long tableId = base.definition().id();
         TableEntry head = base;
-        while (true) {
-            checkApplicable(base, head, change);
-            ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
-            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change, writer);
-            if (outcome instanceof CommitOutcome.Committed committed) {
-                return committed.catalog();
-            }
-            Catalog latest = catalogStore.readLatest();
-            head = latest.getTable(tableId);
-            if (pointer.equals(head.archive())) {
-                return latest;
-            }
-            if (((CommitOutcome.Refused) outcome).reason() == CommitOutcome.Reason.LEASE_LOST) {
-                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                        "lease %s on table \"%s\" has ended, so it cannot commit",
-                        lease.getId(), base.definition().name());
+        DeletionVectorWriter vectorWriter = new DeletionVectorWriter(archive, locations);
+        try (CommitPriority priority = new CommitPriority(leases, tableId)) {
+            while (true) {
+                SnapshotChange change = getChange.apply(head);
+                ArchivePointer pointer = archive.writeSnapshot(locations, head, change, vectorWriter);
+                priority.awaitOtherHolder();
+                CommitOutcome outcome = sendUntilResolved(base, head, pointer, change, writer);
+                if (outcome instanceof CommitOutcome.Committed committed) {
+                    return committed.catalog();
+                }
+                Catalog latest = catalogStore.readLatest();
+                if (pointer.equals(latest.getTable(tableId).archive())) {
+                    return latest;
+                }
+                if (((CommitOutcome.Refused) outcome).reason() == CommitOutcome.Reason.LEASE_LOST) {
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "lease %s on table \"%s\" has ended, so it cannot commit",
+                            lease.getId(), base.definition().name());
+                }
+                priority.acquireLease();
+                head = catalogStore.readLatest().getTable(tableId);
             }
         }
     }
@@ -142,8 +183,12 @@ public final class ArchiveCommitter {
         return Optional.empty();
     }
 
-    private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
+    private static void checkEntry(TableEntry base, TableEntry head, SnapshotChange change) {
         findEntryConflict(base, head, change).ifPresent(conflict -> checkNoConflict(head, false, conflict));
+    }
+
+    private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
+        checkEntry(base, head, change);
         boolean isKeyed = head.definition().isKeyed();
         checkNoConflict(
                 head,
@@ -219,9 +264,13 @@ public final class ArchiveCommitter {
 
     private static void checkNoConflict(TableEntry head, boolean condition, String conflict) {
         if (!condition) {
-            throw SqlState.SERIALIZATION_FAILURE.toException(
-                    "could not commit to the archive of table \"%s\": %s",
-                    head.definition().name(), conflict);
+            throw createConflictError(head, conflict);
         }
+    }
+
+    private static SonmarException createConflictError(TableEntry head, String conflict) {
+        return SqlState.SERIALIZATION_FAILURE.toException(
+                "could not commit to the archive of table \"%s\": %s",
+                head.definition().name(), conflict);
     }
 }

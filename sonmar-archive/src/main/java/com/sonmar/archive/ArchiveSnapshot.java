@@ -4,6 +4,7 @@ import static com.sonmar.common.batch.BinarySearch.findPartitionPoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.sonmar.common.concurrent.Futures;
@@ -250,10 +251,22 @@ public final class ArchiveSnapshot {
 
     /** Returns the group index of each of {@code files} that this snapshot has with the same deletion vector. */
     Map<ArchiveFile, Integer> locateFiles(Collection<ArchiveFile> files) {
+        Map<ArchiveFile, Integer> groupIndexes = locatePaths(files);
+        groupIndexes.keySet().retainAll(new HashSet<>(files));
+        return groupIndexes;
+    }
+
+    /** Returns, by path, those of {@code files} that this snapshot has, with its own deletion vectors. */
+    public Map<String, ArchiveFile> findCurrentFiles(Collection<ArchiveFile> files) {
+        return Maps.uniqueIndex(locatePaths(files).keySet(), ArchiveFile::path);
+    }
+
+    /** Returns the group index of each file of this snapshot that has the path of one of {@code files}. */
+    private Map<ArchiveFile, Integer> locatePaths(Collection<ArchiveFile> files) {
         Map<FileGroup, Integer> possibleGroups = new LinkedHashMap<>();
-        Map<String, ArchiveFile> filesByPath = new HashMap<>();
+        Set<String> paths = new HashSet<>();
         for (ArchiveFile file : files) {
-            filesByPath.put(file.path(), file);
+            paths.add(file.path());
             int firstIndex = Math.max(
                     0, countLeadingGroups(file, min -> min < file.sortRange().min()) - 1);
             for (int index = findLastPossibleGroup(file); index >= firstIndex; index--) {
@@ -266,7 +279,7 @@ public final class ArchiveSnapshot {
         for (List<FileGroup> batch : Iterables.partition(possibleGroups.keySet(), Manifests.PARALLELISM)) {
             if (groupIndexes.size() < files.size()) {
                 findFiles(batch, ScanBounds.ALL, Long.MAX_VALUE, (group, file) -> {
-                    if (file.equals(filesByPath.get(file.path()))) {
+                    if (paths.contains(file.path())) {
                         groupIndexes.put(file, requireNonNull(possibleGroups.get(group)));
                     }
                 });

@@ -110,11 +110,25 @@ public sealed interface SnapshotChange {
     }
 
     /** Replaces files with others that have the same live rows. */
-    record Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
+    record Compaction(
+            List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, Map<ArchiveFile, RoaringBitmap> deletedRows)
+            implements SnapshotChange {
+        public Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) {
+            this(removedFiles, addedFiles, Map.of());
+        }
+    }
 
     /** Replaces files with others that lack the rows whose time is before {@code firstRetainedTime}. */
-    record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, long firstRetainedTime)
-            implements SnapshotChange {}
+    record Retention(
+            List<ArchiveFile> removedFiles,
+            List<WrittenFile> addedFiles,
+            Map<ArchiveFile, RoaringBitmap> deletedRows,
+            long firstRetainedTime)
+            implements SnapshotChange {
+        public Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, long firstRetainedTime) {
+            this(removedFiles, addedFiles, Map.of(), firstRetainedTime);
+        }
+    }
 
     /** Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}. */
     record Import(

@@ -2,32 +2,21 @@ package com.sonmar.archive;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.archive.summary.SummaryIndex;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.puffin.Blob;
-import org.apache.iceberg.puffin.BlobMetadata;
-import org.apache.iceberg.puffin.Puffin;
-import org.apache.iceberg.puffin.PuffinWriter;
-import org.apache.iceberg.puffin.StandardBlobTypes;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Writes the metadata objects of one new snapshot. They have no effect until the catalog points to them. */
 final class SnapshotWriter {
@@ -51,8 +40,13 @@ final class SnapshotWriter {
                 archive.getFileIo());
     }
 
-    ArchivePointer writeSnapshot(SnapshotChange change) {
-        Map<ArchiveFile, DeleteFile> deletionVectors = writeDeletionVectors(change.deletedRows());
+    ArchivePointer writeSnapshot(SnapshotChange change, DeletionVectorWriter vectorWriter) {
+        vectorWriter.uploadVectors(change.deletedRows());
+        Map<ArchiveFile, DeleteFile> deletionVectors =
+                Maps.toMap(change.deletedRows().keySet(), file -> {
+                    DeletionVectorWriter.Upload upload = vectorWriter.getUpload(file);
+                    return manifests.toDeleteFile(file, upload.deletionVector(), upload.puffinBytes());
+                });
         GroupRewriter rewriter = new GroupRewriter(parentSnapshot, manifests, locations, archive.getManifestMemory());
         rewriter.removeFiles(change.removedFiles());
         change.addedFiles().forEach(rewriter::addFile);
@@ -187,43 +181,5 @@ final class SnapshotWriter {
         }
         JsonFiles.write(archive.getStore(), location, ledger);
         return Optional.of(location);
-    }
-
-    /** Each deletion vector has its own Puffin file, which can then be deleted as soon as the vector is replaced. */
-    private Map<ArchiveFile, DeleteFile> writeDeletionVectors(Map<ArchiveFile, RoaringBitmap> deletedRows) {
-        Map<ArchiveFile, DeleteFile> deletionVectors = new ConcurrentHashMap<>();
-        try (TaskGroup uploads = new TaskGroup(Manifests.PARALLELISM)) {
-            deletedRows.forEach(
-                    (file, rows) -> uploads.submit(() -> deletionVectors.put(file, writePuffinFile(file, rows))));
-            uploads.awaitCompletion();
-        }
-        return deletionVectors;
-    }
-
-    private DeleteFile writePuffinFile(ArchiveFile file, RoaringBitmap rows) {
-        String location = locations.createLocation(".puffin");
-        try (PuffinWriter writer =
-                Puffin.write(archive.getFileIo().newOutputFile(location)).build()) {
-            BlobMetadata blob = writer.write(toBlob(file, rows));
-            writer.finish();
-            return manifests.toDeleteFile(
-                    file,
-                    new DeletionVector(location, blob.offset(), Math.toIntExact(blob.length()), rows.getCardinality()),
-                    writer.fileSize());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static Blob toBlob(ArchiveFile file, RoaringBitmap rows) {
-        // The specification requires -1, meaning inherited, as the snapshot ID and the sequence number.
-        return new Blob(
-                StandardBlobTypes.DV_V1,
-                List.of(MetadataColumns.ROW_POSITION.fieldId()),
-                -1,
-                -1,
-                ByteBuffer.wrap(DeletionVectorCodec.encode(rows)),
-                null,
-                Map.of("referenced-data-file", file.path(), "cardinality", Integer.toString(rows.getCardinality())));
     }
 }

@@ -71,7 +71,8 @@ class ArchiveCommitterTest {
                 0, name, List.of(new Column(1, "id", DataType.BIGINT, false)), List.of(0), 2, List.of(0), null);
         emptyEntry = catalogStore.createTable(table, List.of(0L, 0L)).getTable(name);
         lease = metadata.getTaskLeases().tryAcquire(name).orElseThrow();
-        committer = new ArchiveCommitter(fixture.archive, catalogStore, lease, fixture.locations);
+        committer =
+                new ArchiveCommitter(fixture.archive, catalogStore, metadata.getTaskLeases(), lease, fixture.locations);
     }
 
     @Test
@@ -241,7 +242,7 @@ class ArchiveCommitterTest {
                     }
                     return method.invoke(catalogStore, arguments);
                 });
-        return new ArchiveCommitter(fixture.archive, faultyStore, lease, fixture.locations);
+        return new ArchiveCommitter(fixture.archive, faultyStore, metadata.getTaskLeases(), lease, fixture.locations);
     }
 
     private List<WrittenFile> writeRow(long id) {

@@ -94,7 +94,8 @@ final class ArchiveFixture implements AutoCloseable {
 
     /** Returns {@code entry} with a new snapshot, without a catalog. */
     TableEntry applyChange(TableEntry entry, SnapshotChange change) {
-        return entry.withArchive(new SnapshotWriter(archive, locations, entry).writeSnapshot(change));
+        return entry.withArchive(new SnapshotWriter(archive, locations, entry)
+                .writeSnapshot(change, new DeletionVectorWriter(archive, locations)));
     }
 
     List<ArchiveFile> listFiles(TableEntry entry) {

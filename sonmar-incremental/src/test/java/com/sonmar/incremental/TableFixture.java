@@ -55,6 +55,7 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLeases;
 import com.sonmar.objectstore.FaultInjector;
 import com.sonmar.objectstore.ObjectStoreHandler;
 import com.sonmar.sql.Planner;
@@ -81,6 +82,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -341,7 +343,8 @@ public final class TableFixture implements AutoCloseable {
                 CatalogStore.class,
                 (_, _, arguments) -> new CommitOutcome.Committed(
                         replaceEntry(entry, entry.withArchive((ArchivePointer) arguments[3]))));
-        catalog = new ArchiveCommitter(archive, catalogStore, null, getLocations(entry.definition()))
+        TaskLeases leases = Reflection.newProxy(TaskLeases.class, (_, _, _) -> Optional.empty());
+        catalog = new ArchiveCommitter(archive, catalogStore, leases, null, getLocations(entry.definition()))
                 .commitChange(entry, change);
     }
 

@@ -11,6 +11,7 @@ import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
+import com.sonmar.archive.erasure.FileRewrite;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
@@ -19,6 +20,7 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,22 +47,36 @@ final class Compactor {
     }
 
     /** Rewrites the files of {@code base} that {@code selector} selects. It returns nothing if there is none. */
-    Optional<SnapshotChange.Compaction> writeChange(TableEntry base, CompactionSelector selector) {
+    Optional<FileRewrite> writeChange(TableEntry base, CompactionSelector selector) {
         return writeChange(
                 base,
                 selector.selectJobs(context.archive().loadSnapshot(base), file -> !fullPaths.contains(file.path())));
     }
 
     /** Merges the files of each job. It returns nothing if there is none. */
-    Optional<SnapshotChange.Compaction> writeChange(TableEntry base, List<List<ArchiveFile>> jobs) {
+    Optional<FileRewrite> writeChange(TableEntry base, List<List<ArchiveFile>> jobs) {
         List<ArchiveFile> removedFiles = jobs.stream().flatMap(List::stream).toList();
         if (jobs.isEmpty()) {
             return Optional.empty();
         }
-        List<WrittenFile> addedFiles = new ArrayList<>();
-        context.writerPool().runJobs(jobs, job -> rewriteFiles(base.definition(), job), addedFiles::addAll);
+        List<FileRewrite.Job> results = context.writerPool()
+                .runJobs(jobs, job -> new FileRewrite.Job(job, rewriteFiles(base.definition(), job)));
         removedFiles.forEach(file -> fullPaths.remove(file.path()));
-        return Optional.of(new SnapshotChange.Compaction(removedFiles, addedFiles));
+        return Optional.of(new FileRewrite(context.archive(), context.reader(), results, Compactor::createChange));
+    }
+
+    private static SnapshotChange createChange(
+            List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, Map<ArchiveFile, RoaringBitmap> deletedRows) {
+        long rowCount = CompactionPlanner.countLiveRows(Transforms.mapList(addedFiles, WrittenFile::file))
+                - deletedRows.values().stream()
+                        .mapToLong(RoaringBitmap::getLongCardinality)
+                        .sum();
+        checkState(
+                rowCount == CompactionPlanner.countLiveRows(removedFiles),
+                "compaction of %s gave files with another row count: %s",
+                removedFiles,
+                addedFiles);
+        return new SnapshotChange.Compaction(removedFiles, addedFiles, deletedRows);
     }
 
     private List<WrittenFile> rewriteFiles(TableDefinition table, List<ArchiveFile> inputs) {
@@ -83,14 +99,8 @@ final class Compactor {
         }
         copyLiveRows(table, window, writer);
         List<WrittenFile> outputs = writer.finishFiles();
-        List<ArchiveFile> outputFiles = outputs.stream().map(WrittenFile::file).toList();
-        checkState(
-                CompactionPlanner.countLiveRows(outputFiles) == CompactionPlanner.countLiveRows(inputs),
-                "compaction of %s gave files with another row count: %s",
-                inputs,
-                outputFiles);
         if (writer.getFlushCount() > 1) {
-            outputFiles.forEach(file -> fullPaths.add(file.path()));
+            outputs.forEach(output -> fullPaths.add(output.file().path()));
         }
         return outputs;
     }

@@ -9,6 +9,7 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.erasure.ErasureLog;
+import com.sonmar.archive.erasure.FileRewrite;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.TableEntry;
@@ -31,24 +32,27 @@ final class ErasurePurger {
     private final Compactor compactor;
     private final ObjectCollector collector;
     private final BiConsumer<TableEntry, SnapshotChange> committer;
+    private final BiConsumer<TableEntry, FileRewrite> rewriteCommitter;
 
     /** A snapshot all of whose erasures are removed; 0 stands for none. */
     private volatile long completeSnapshotId;
 
-    /** {@code committer} skips a change that does not apply to the head. */
+    /** Each committer skips a change that does not apply to the head. */
     ErasurePurger(
             TieringContext context,
             SummaryMaintainer.TableAccess access,
             SummaryMaintainer summaries,
             Compactor compactor,
             ObjectCollector collector,
-            BiConsumer<TableEntry, SnapshotChange> committer) {
+            BiConsumer<TableEntry, SnapshotChange> committer,
+            BiConsumer<TableEntry, FileRewrite> rewriteCommitter) {
         this.context = context;
         this.access = access;
         this.summaries = summaries;
         this.compactor = compactor;
         this.collector = collector;
         this.committer = committer;
+        this.rewriteCommitter = rewriteCommitter;
     }
 
     /** Runs the steps that are due. */
@@ -145,7 +149,7 @@ final class ErasurePurger {
         }
     }
 
-    /** Returns false if it has rewritten some of {@code paths}. While cells still count the rows, the next run records the purge. */
+    /** Returns false if it has rewritten some of {@code paths}. The cells are purged already; changed days are those of later commits. */
     private boolean runPurgePass(TableEntry head, Set<String> paths, long maxSequenceNumber) {
         ArchiveSnapshot snapshot = context.archive().loadSnapshot(head);
         List<List<ArchiveFile>> jobs = snapshot.streamFilesWithDeletedRows()
@@ -153,9 +157,8 @@ final class ErasurePurger {
                 .limit(context.writerPool().getThreadCount())
                 .map(List::of)
                 .toList();
-        compactor.writeChange(head, jobs).ifPresent(change -> committer.accept(head, change));
-        if (jobs.isEmpty()
-                && context.archive().loadSummaries(head).changedDays().isEmpty()) {
+        compactor.writeChange(head, jobs).ifPresent(rewrite -> rewriteCommitter.accept(head, rewrite));
+        if (jobs.isEmpty()) {
             ErasureLog.Purge purge = new ErasureLog.Purge(
                     snapshot.getSequenceNumber() + 1,
                     getNowMillis(),

@@ -9,6 +9,7 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
+import com.sonmar.archive.erasure.FileRewrite;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
@@ -62,7 +63,7 @@ public final class TableRetention {
     }
 
     /** Returns nothing if the table has no retention or no expired row. Rows whose time is null stay. */
-    Optional<SnapshotChange.Retention> writeChange(TableEntry base) {
+    Optional<FileRewrite> writeChange(TableEntry base) {
         TableDefinition table = base.definition();
         OptionalLong firstRetainedTime =
                 findFirstRetainedTime(table, context.metadata().getClock().instant());
@@ -81,23 +82,32 @@ public final class TableRetention {
                 .filter(file -> file.day() == null)
                 .limit(context.writerPool().getThreadCount())
                 .toList();
-        List<ArchiveFile> removedFiles = Stream.concat(
-                        rewrittenFiles.stream(),
-                        expiredFiles.stream().filter(file -> file.day() != null).limit(MAX_PASS_FILE_COUNT))
+        List<ArchiveFile> droppedFiles = expiredFiles.stream()
+                .filter(file -> file.day() != null)
+                .limit(MAX_PASS_FILE_COUNT)
                 .toList();
+        List<ArchiveFile> removedFiles =
+                Stream.concat(rewrittenFiles.stream(), droppedFiles.stream()).toList();
         if (table.isVersioned() && !removedFiles.isEmpty()) {
             ExpiredVersionWriter versions = new ExpiredVersionWriter(context, base);
             removedFiles.forEach(file -> versions.commitVersions(file, firstTime));
         }
-        List<WrittenFile> addedFiles = new ArrayList<>();
+        List<FileRewrite.Job> jobs = new ArrayList<>();
         context.writerPool()
                 .runJobs(
                         rewrittenFiles,
-                        file -> copyRetainedRows(table, file, timeColumn, firstTime),
-                        addedFiles::addAll);
-        return removedFiles.isEmpty()
+                        file -> new FileRewrite.Job(
+                                List.of(file), copyRetainedRows(table, file, timeColumn, firstTime)),
+                        jobs::add);
+        droppedFiles.forEach(file -> jobs.add(new FileRewrite.Job(List.of(file), List.of())));
+        return jobs.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new SnapshotChange.Retention(removedFiles, addedFiles, firstTime));
+                : Optional.of(new FileRewrite(
+                        context.archive(),
+                        context.reader(),
+                        jobs,
+                        (removed, added, deletedRows) ->
+                                new SnapshotChange.Retention(removed, added, deletedRows, firstTime)));
     }
 
     private List<WrittenFile> copyRetainedRows(

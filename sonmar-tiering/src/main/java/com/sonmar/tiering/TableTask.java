@@ -9,6 +9,7 @@ import com.sonmar.archive.ContentVersion;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.erasure.FileRewrite;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -134,7 +135,12 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 ? Setting.parseDuration(intervalOption)
                 : context.settings().get(TieringSettings.INTERVAL);
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
-        committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
+        committer = new ArchiveCommitter(
+                context.archive(),
+                context.metadata().getCatalogStore(),
+                context.metadata().getTaskLeases(),
+                lease,
+                locations);
         compactor = new Compactor(context, locations);
         retention = new TableRetention(context, locations);
         incrementalSelector = new CompactionSelector(
@@ -154,7 +160,8 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                         () -> runLocked(
                                 writeLock, () -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty())));
 
-        purger = new ErasurePurger(context, this, summaries, compactor, collector, this::tryCommit);
+        purger = new ErasurePurger(
+                context, this, summaries, compactor, collector, this::tryCommit, this::tryCommitRewrite);
         lag = new TieringLag(context.meterRegistry(), tableId);
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
@@ -444,8 +451,16 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     /** Returns nothing if the table has changed in a way that forbids {@code change}; the caller starts over from the new head. */
     private Optional<Catalog> tryCommit(TableEntry head, SnapshotChange change) {
+        return runUnlessConflicting(() -> committer.commitChange(head, change));
+    }
+
+    private Optional<Catalog> tryCommitRewrite(TableEntry head, FileRewrite rewrite) {
+        return runUnlessConflicting(() -> committer.commitWithRebase(head, rewrite.createChange(), rewrite));
+    }
+
+    private static Optional<Catalog> runUnlessConflicting(Supplier<Catalog> commit) {
         try {
-            return Optional.of(committer.commitChange(head, change));
+            return Optional.of(commit.get());
         } catch (SonmarException e) {
             if (e.getState() == SqlState.SERIALIZATION_FAILURE) {
                 return Optional.empty();
@@ -482,11 +497,13 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
     }
 
     private boolean runCompactionPass(TableEntry head, CompactionSelector selector) {
-        Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, selector);
-        change.filter(compaction -> tryCommit(head, compaction).isPresent()).ifPresent(compaction -> {
-            compaction.removedFiles().forEach(context.keyLocator()::evictFile);
-            compactedFiles.increment(compaction.removedFiles().size());
-        });
+        Optional<FileRewrite> change = compactor.writeChange(head, selector);
+        change.filter(rewrite -> tryCommitRewrite(head, rewrite).isPresent())
+                .map(FileRewrite::createChange)
+                .ifPresent(compaction -> {
+                    compaction.removedFiles().forEach(context.keyLocator()::evictFile);
+                    compactedFiles.increment(compaction.removedFiles().size());
+                });
         return change.isPresent();
     }
 
@@ -501,8 +518,8 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
 
     /** If the barrier fails here, a gateway completes it when it adopts the version. */
     private boolean runRetentionPass(TableEntry head) {
-        Optional<SnapshotChange.Retention> change = retention.writeChange(head);
-        change.flatMap(removal -> tryCommit(head, removal))
+        Optional<FileRewrite> change = retention.writeChange(head);
+        change.flatMap(removal -> tryCommitRewrite(head, removal))
                 .ifPresent(committed -> Futures.getResult(context.log().writeBarrier(committed.getContentVersion())));
         return change.isPresent();
     }

@@ -370,6 +370,7 @@ class TieringNodeTest {
             new ArchiveCommitter(
                             fixture.archive,
                             fixture.metadata.getCatalogStore(),
+                            fixture.metadata.getTaskLeases(),
                             lease,
                             new ObjectLocations(fixture.getTableLocation(table), lease.getId()))
                     .commitChange(fixture.readHead(table), new SnapshotChange.Import(List.of(), List.of()));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.DeletionVectorWriter;
 import com.sonmar.archive.ImportLedger;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.ObjectLocations;
@@ -25,7 +26,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Writes the snapshot that lacks the rows of one request, again for each head that a concurrent commit creates. One thread uses it. */
+/**
+ * Writes the snapshot that lacks the rows of one request, again for each head that a concurrent commit creates. It searches each
+ * file, and uploads its deletion vector, once. One thread uses it.
+ */
 public final class ErasureWriter {
     /** Each view scans the copied rows once. With more rows, a reload of their times costs less. */
     private static final long MAX_COPIED_ROW_COUNT = 1 << 20;
@@ -35,6 +39,7 @@ public final class ErasureWriter {
     private final ErasureRequest request;
     private final ObjectLocations locations;
     private final RowLocator locator;
+    private final DeletionVectorWriter vectorWriter;
     private @Nullable List<ArchiveFile> rowFiles;
     private @Nullable ArchivePointer parentPointer;
     private @Nullable ArchivePointer newPointer;
@@ -48,6 +53,7 @@ public final class ErasureWriter {
                         archive.getStore(), eraser.metadata().getClusterInfo().getObjectPrefix(), request.getTableId()),
                 lease.getId());
         locator = new RowLocator(eraser.reader(), request.rows());
+        vectorWriter = new DeletionVectorWriter(archive, locations);
     }
 
     public long getTableId() {
@@ -57,9 +63,18 @@ public final class ErasureWriter {
     /** Writes the successor of the snapshot in {@code catalog}, which the caller has pinned, or throws {@link ErasureConflictException}. */
     public void writeSnapshot(Catalog catalog) {
         TableEntry head = catalog.getTable(getTableId());
-        if (findPointer(head).isPresent()) {
-            return;
+        if (findPointer(head).isEmpty()) {
+            newPointer = archive.writeSnapshot(locations, head, prepareChange(head), vectorWriter);
+            parentPointer = head.archive();
         }
+    }
+
+    /** Does the part of {@link #writeSnapshot} that stays valid for the unchanged files of a later snapshot. */
+    public void prepareFiles(Catalog catalog) {
+        vectorWriter.uploadVectors(prepareChange(catalog.getTable(getTableId())).deletedRows());
+    }
+
+    private SnapshotChange.Erasure prepareChange(TableEntry head) {
         ArchiveSnapshot snapshot = archive.loadSnapshot(head);
         try {
             checkIdentitiesUnchanged(head, snapshot);
@@ -85,8 +100,7 @@ public final class ErasureWriter {
         if (rowFiles == null && !removesWholeFile && rowCount <= MAX_COPIED_ROW_COUNT) {
             rowFiles = locator.copyRows(head.definition(), matches, archive.getStore(), locations);
         }
-        newPointer = archive.writeSnapshot(locations, head, createChange(matches));
-        parentPointer = head.archive();
+        return createChange(matches);
     }
 
     /** Returns the written snapshot, if {@code head} has its parent. */

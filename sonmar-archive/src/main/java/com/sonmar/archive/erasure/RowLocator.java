@@ -117,7 +117,22 @@ final class RowLocator {
         return writer.finishFiles().stream().map(WrittenFile::file).toList();
     }
 
-    private Match searchFile(TableDefinition table, ArchiveFile file) {
+    /** Returns the identity, and the time if the table has one. */
+    static List<Integer> listColumns(TableDefinition table) {
+        return Stream.concat(Stream.of(HiddenColumn.ROW_IDENTITY.getIndex()), Stream.ofNullable(table.timeColumn()))
+                .toList();
+    }
+
+    /** {@code read} has the columns of {@link #listColumns}. */
+    static @Nullable LongVector findTimes(FileBatch read) {
+        return read.batch().columns().size() > 1 ? (LongVector) read.batch().getColumn(1) : null;
+    }
+
+    static long getTime(@Nullable LongVector times, int row) {
+        return times == null || times.isNull(row) ? NULL_TIME : times.values()[row];
+    }
+
+    Match searchFile(TableDefinition table, ArchiveFile file) {
         if (selection.containsFile(file)) {
             IntegerRange times = file.sortRange();
             return new Match(
@@ -127,9 +142,7 @@ final class RowLocator {
                     times.min() <= times.max() ? Set.of(times) : Set.of());
         }
         FileSearch search = new FileSearch(table, reader.loadDeletedRows(file));
-        List<Integer> columns = Stream.concat(
-                        Stream.of(HiddenColumn.ROW_IDENTITY.getIndex()), Stream.ofNullable(table.timeColumn()))
-                .toList();
+        List<Integer> columns = listColumns(table);
         for (RowGroup group : reader.listRowGroups(table, file, ScanBounds.ALL)) {
             boolean mayHaveNulls = group.maxTime() == Long.MAX_VALUE;
             if (selection.overlapsTimes(mayHaveNulls ? NULL_TIME : group.minTime(), group.maxTime())) {
@@ -157,11 +170,9 @@ final class RowLocator {
 
         void addRows(FileBatch read) {
             long[] identities = ((LongVector) read.batch().getColumn(0)).values();
-            LongVector times = read.batch().columns().size() > 1
-                    ? (LongVector) read.batch().getColumn(1)
-                    : null;
+            LongVector times = findTimes(read);
             for (int row = 0; row < read.batch().rowCount(); row++) {
-                long time = times == null || times.isNull(row) ? NULL_TIME : times.values()[row];
+                long time = getTime(times, row);
                 if (selection.containsRow(identities[row], time) && !deletedRows.contains(read.firstRow() + row)) {
                     rows.add(read.firstRow() + row);
                     minTime = Math.min(minTime, time);

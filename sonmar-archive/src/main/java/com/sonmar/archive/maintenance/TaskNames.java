@@ -12,6 +12,10 @@ public final class TaskNames {
         return "import-" + tableId;
     }
 
+    public static String getCommitTask(long tableId) {
+        return "commit-" + tableId;
+    }
+
     public static String getErasureTask(long tableId) {
         return "erasure-" + tableId;
     }

@@ -71,7 +71,8 @@ final class SyntheticTiering implements AutoCloseable {
                         store, metadata.getClusterInfo().getObjectPrefix(), tableId),
                 lease.getId());
         model = new ArchiveModel(table.definition(), locations, options.fileCount(), options.seed());
-        committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
+        committer =
+                new ArchiveCommitter(archive, metadata.getCatalogStore(), metadata.getTaskLeases(), lease, locations);
         collector = new ObjectCollector(
                 metadata, archive, metadata.getCatalogStore()::readHistory, tableId, Optional::empty);
         random = new SplittableRandom(options.seed());

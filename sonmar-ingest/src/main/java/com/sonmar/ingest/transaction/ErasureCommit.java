@@ -1,5 +1,6 @@
 package com.sonmar.ingest.transaction;
 
+import com.sonmar.archive.CommitPriority;
 import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.archive.erasure.ErasureRequest;
 import com.sonmar.archive.erasure.ErasureWriter;
@@ -18,6 +19,7 @@ import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TaskLease;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class ErasureCommit implements AutoCloseable {
 
     /** Held from the first attempt on, so that a statement that is evaluated again meets no other erasure of its table. */
     private @Nullable TaskLease lease;
+
+    /** Whether an attempt has met another writer's snapshot, so that the next ones take the {@link CommitPriority}. */
+    private boolean needsPriority;
 
     ErasureCommit(WriteContext context) {
         this.context = context;
@@ -68,15 +73,34 @@ final class ErasureCommit implements AutoCloseable {
     CommitResult commitChange(
             Function<Catalog, List<CatalogEdit>> createEdits, Function<Barrier, CommitResult> commitRecord) {
         MetadataClient metadata = context.getEraser().metadata();
-        try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
-            Catalog base = metadata.getCatalogStore().getVersion(pin.getVersion());
-            writers.forEach(writer -> writer.writeSnapshot(base));
-        }
+        runAtLatestCatalog(ErasureWriter::prepareFiles);
+        // The order of the leases prevents a deadlock.
+        List<CommitPriority> priorities = writers.stream()
+                .map(ErasureWriter::getTableId)
+                .sorted()
+                .map(tableId -> new CommitPriority(metadata.getTaskLeases(), tableId))
+                .toList();
         try {
+            if (needsPriority) {
+                priorities.forEach(CommitPriority::acquireLease);
+            }
+            runAtLatestCatalog(ErasureWriter::writeSnapshot);
+            priorities.forEach(CommitPriority::awaitOtherHolder);
             return new CatalogCommitter(context.getLog(), metadata.getCatalogStore())
                     .commitChange(latest -> addEdits(latest, createEdits.apply(latest)), lease, commitRecord);
         } catch (SnapshotChangedException e) {
+            needsPriority = true;
             return new CommitResult.Refused(RefusalReason.STALE_CATALOG, "a table has a newer snapshot");
+        } finally {
+            priorities.forEach(CommitPriority::close);
+        }
+    }
+
+    private void runAtLatestCatalog(BiConsumer<ErasureWriter, Catalog> step) {
+        MetadataClient metadata = context.getEraser().metadata();
+        try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
+            Catalog base = metadata.getCatalogStore().getVersion(pin.getVersion());
+            writers.forEach(writer -> step.accept(writer, base));
         }
     }
 

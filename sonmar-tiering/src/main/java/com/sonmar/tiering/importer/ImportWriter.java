@@ -78,7 +78,8 @@ final class ImportWriter {
                 ObjectLocations.getTableLocation(
                         archive.getStore(), metadata.getClusterInfo().getObjectPrefix(), table.id()),
                 lease.getId());
-        committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
+        committer =
+                new ArchiveCommitter(archive, metadata.getCatalogStore(), metadata.getTaskLeases(), lease, locations);
     }
 
     /** Writes and commits the files of {@code plan}, and returns their row count. */

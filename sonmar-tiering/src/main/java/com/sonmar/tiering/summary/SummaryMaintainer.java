@@ -1,6 +1,7 @@
 package com.sonmar.tiering.summary;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
@@ -28,17 +29,20 @@ import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.tiering.WriterPool;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +122,7 @@ public final class SummaryMaintainer {
                                     .orElse(SummaryTimes.SUPPORTED)));
                 }
             }
-            // An import or a TRUNCATE that commits first makes the cleanup start over.
+            // A TRUNCATE that commits first makes the cleanup start over.
             boolean isDone = false;
             while (!isDone) {
                 isDone = access.runOnHead(head -> {
@@ -309,10 +313,18 @@ public final class SummaryMaintainer {
         };
         addInputs.accept(Transforms.mapList(scannedFiles, this::selectLiveRows));
         return updateSummaries((head, summaries) -> {
-            // After a compaction, an import or a TRUNCATE, the step is repeated later.
-            Optional<List<FileRows>> changes = head.archive() == null || needsCleanup(head)
+            if (head.archive() == null) {
+                return summaries;
+            }
+            List<ArchiveFile> files = listFiles(head, times);
+            TimeRanges staleDays = findChangedDays(base, head)
+                    .intersect(getDays(Sets.difference(Set.copyOf(scannedFiles), Set.copyOf(files)).stream()
+                            .map(ArchiveFile::sortRange)))
+                    .intersect(times.alignOutward(SummaryTimes.DAY));
+            // After a compaction or a TRUNCATE, the step is repeated later.
+            Optional<List<FileRows>> changes = times.subtract(staleDays).isEmpty()
                     ? Optional.empty()
-                    : findChanges(table, scannedFiles, listFiles(head, times));
+                    : findChanges(table, scannedFiles, files, times.subtract(staleDays));
             if (changes.isEmpty()) {
                 return summaries;
             }
@@ -320,7 +332,11 @@ public final class SummaryMaintainer {
             List<Summary> updated = new ArrayList<>(summaries);
             for (int index = 0; index < backfills.size(); index++) {
                 if (backfills.get(index).summary().definition().matchesTable(head.definition())) {
-                    addBackfill(updated, backfills.get(index), writers.get(index));
+                    addBackfill(
+                            updated,
+                            backfills.get(index),
+                            writers.get(index),
+                            summary -> compactor.removeDays(table, summary, staleDays));
                 }
             }
             return updated;
@@ -328,25 +344,45 @@ public final class SummaryMaintainer {
     }
 
     /**
-     * Returns what turns the cells of {@code scannedFiles} into those of {@code files}, unless a scanned file is gone or has erased rows.
-     * Files are immutable, and their deletion vectors only grow.
+     * Returns what turns the cells of {@code scannedFiles} into those of {@code files} at {@code keptTimes}, unless a scanned file with such
+     * times is gone. Files are immutable, and their deletion vectors only grow: on an append-only table, by erased rows, which have other times.
      */
     private Optional<List<FileRows>> findChanges(
-            TableDefinition table, List<ArchiveFile> scannedFiles, List<ArchiveFile> files) {
+            TableDefinition table, List<ArchiveFile> scannedFiles, List<ArchiveFile> files, TimeRanges keptTimes) {
         Map<String, ArchiveFile> filesByPath = new LinkedHashMap<>(Maps.uniqueIndex(files, ArchiveFile::path));
         List<FileRows> changes = new ArrayList<>();
         for (ArchiveFile scanned : scannedFiles) {
             ArchiveFile current = filesByPath.remove(scanned.path());
-            if (!scanned.equals(current)) {
-                if (current == null || !table.isKeyed()) {
-                    return Optional.empty();
-                }
+            if (current == null
+                    && keptTimes.overlaps(
+                            scanned.sortRange().min(), scanned.sortRange().max())) {
+                return Optional.empty();
+            }
+            if (current != null && table.isKeyed() && !scanned.equals(current)) {
                 changes.add(FileRows.ofNewDeletes(
                         aggregator.reader(), scanned, () -> aggregator.reader().loadDeletedRows(current)));
             }
         }
-        filesByPath.values().forEach(file -> changes.add(selectLiveRows(file)));
+        SummaryTimes.selectFiles(List.copyOf(filesByPath.values()), keptTimes)
+                .forEach(file -> changes.add(selectLiveRows(file)));
         return Optional.of(changes);
+    }
+
+    /** Returns days that include those of all rows that imports, erasures and retention have changed from {@code base} to {@code head}. */
+    private TimeRanges findChangedDays(TableEntry base, TableEntry head) {
+        return archive.loadSnapshot(head)
+                .getContentVersion()
+                .findChangesSince(archive.loadSnapshot(base).getContentVersion())
+                .map(changes ->
+                        getDays(changes.stream().map(change -> new IntegerRange(change.minTime(), change.maxTime()))))
+                .orElse(SummaryTimes.SUPPORTED);
+    }
+
+    private static TimeRanges getDays(Stream<IntegerRange> ranges) {
+        return SummaryTimes.fromRanges(
+                        ranges.filter(range -> range.min() <= range.max()).toList())
+                .intersect(SummaryTimes.SUPPORTED)
+                .alignOutward(SummaryTimes.DAY);
     }
 
     private FileRows selectLiveRows(ArchiveFile file) {
@@ -358,7 +394,11 @@ public final class SummaryMaintainer {
     }
 
     /** Adds the cells of {@code writer} to the one of {@code summaries} that {@code backfill} stands for, or to a new one. */
-    private void addBackfill(List<Summary> summaries, SummaryChooser.Backfill backfill, CellWriter writer) {
+    private void addBackfill(
+            List<Summary> summaries,
+            SummaryChooser.Backfill backfill,
+            CellWriter writer,
+            UnaryOperator<Summary> removeStaleDays) {
         Summary planned = backfill.summary();
         Summary current = summaries.stream()
                 .filter(planned::hasSameShape)
@@ -369,7 +409,7 @@ public final class SummaryMaintainer {
         current = new Summary(
                 current.definition(), current.declared() || planned.declared(), current.times(), current.grains());
         if (SummaryTimes.fromRanges(current.times()).intersect(backfill.times()).isEmpty()) {
-            current = writer.finishSummary(current, backfill.times());
+            current = removeStaleDays.apply(writer.finishSummary(current, backfill.times()));
         }
         if (!current.declared() && !SummaryChooser.hasRoom(summaries)) {
             chooser.findIdleSummary(summaries).ifPresent(summaries::remove);
@@ -384,13 +424,14 @@ public final class SummaryMaintainer {
         });
     }
 
-    /** Returns whether the index has changed. It has not if an import or a TRUNCATE came first. */
+    /** Returns whether the index has changed. It has not if a TRUNCATE came first. */
     private boolean commitIndex(TableEntry head, SummaryIndex index) {
         if (index.equals(archive.loadSummaries(head))) {
             return false;
         }
         try {
-            committer.commitChange(head, new SnapshotChange.Summaries(index));
+            committer.commitWithRebase(
+                    head, new SnapshotChange.Summaries(index), later -> rebaseIndex(head, index, later));
             return true;
         } catch (SonmarException e) {
             if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
@@ -398,6 +439,27 @@ public final class SummaryMaintainer {
             }
             return false;
         }
+    }
+
+    /** Marks the days of {@code index}, which is exact at {@code base}, that imports and erasures have changed up to {@code head}. */
+    private Optional<SnapshotChange> rebaseIndex(TableEntry base, SummaryIndex index, TableEntry head) {
+        SummaryIndex stored = archive.loadSummaries(head);
+        if (!stored.summaries().equals(archive.loadSummaries(base).summaries())
+                || !Arrays.equals(
+                        archive.loadCoverage(head).offsets(),
+                        archive.loadCoverage(base).offsets())) {
+            return Optional.empty();
+        }
+        TimeRanges days = findChangedDays(base, head)
+                .intersect(getDays(index.summaries().stream().flatMap(summary -> summary.times().stream())));
+        // Only an index with a summary records the exact days.
+        if (!stored.summaries().isEmpty()) {
+            days = days.intersect(SummaryTimes.fromRanges(stored.changedDays()));
+        }
+        return Optional.of(new SnapshotChange.Summaries(new SummaryIndex(
+                index.stateVersion(),
+                index.summaries(),
+                SummaryTimes.toRanges(days.unite(SummaryTimes.fromRanges(index.changedDays()))))));
     }
 
     /** Returns nothing if {@code reader} meets a damaged file of a summary, which the caller then drops. */

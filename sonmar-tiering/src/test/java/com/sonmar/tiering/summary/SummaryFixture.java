@@ -5,6 +5,7 @@ import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.DeletionVectorWriter;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
@@ -32,6 +33,7 @@ import com.sonmar.metadata.TaskLease;
 import com.sonmar.tiering.TieringFixture;
 import com.sonmar.tiering.WriterPool;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,8 +58,12 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     /** Runs when the maintainer asks for the head, which it does after a step's scan and before its commit. */
     Runnable beforeCommit = () -> {};
 
+    /** Runs after the maintainer has got the head, like the commit of another writer. */
+    Runnable afterHeadRead = () -> {};
+
     private final TableDefinition table;
     private final WriterPool pool = new WriterPool(2);
+    private final TaskLease lease;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
     private SummaryMaintainer maintainer;
@@ -73,9 +79,10 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
         archive = cluster.archive;
         reader = new ArchiveReader(cluster.store, 0);
         table = cluster.createTable(columns, primaryKey, 0);
-        TaskLease lease = cluster.metadata.getTaskLeases().tryAcquire("test").orElseThrow();
+        lease = cluster.metadata.getTaskLeases().tryAcquire("test").orElseThrow();
         locations = new ObjectLocations(cluster.getTableLocation(table), lease.getId());
-        committer = new ArchiveCommitter(archive, cluster.metadata.getCatalogStore(), lease, locations);
+        committer = new ArchiveCommitter(
+                archive, cluster.metadata.getCatalogStore(), cluster.metadata.getTaskLeases(), lease, locations);
         restartMaintainer();
     }
 
@@ -172,9 +179,19 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
                 deletedRows.put(file, rows);
             }
         }
-        // An erasure commits only with a transaction, so a round without cells stands for it.
-        SnapshotChange.Tiering round = createRound(List.of());
-        commitChange(new SnapshotChange.Tiering(round.start(), round.end(), List.of(), deletedRows));
+        TableEntry head = getCachedHead();
+        SnapshotChange erasure =
+                new SnapshotChange.Erasure(List.of(), deletedRows, day, List.of(day), null, 1, null, Instant.EPOCH);
+        cluster.metadata
+                .getCatalogStore()
+                .commitArchive(
+                        table.id(),
+                        _ -> true,
+                        head.archive(),
+                        archive.writeSnapshot(locations, head, erasure, new DeletionVectorWriter(archive, locations)),
+                        lease,
+                        true);
+        history.add(getCachedHead());
     }
 
     void compactRows() {
@@ -225,6 +242,7 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     public <T> T runOnHead(Function<TableEntry, T> step) {
         beforeCommit.run();
         TableEntry head = getCachedHead();
+        afterHeadRead.run();
         T result = step.apply(head);
         if (!getCachedHead().equals(head)) {
             history.add(getCachedHead());

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After any commits and failures, each grain's cells equal the snapshot's rows at the times that the summary claims. */
@@ -98,16 +99,40 @@ class SummaryMaintainerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"retention", "erasure", "compaction"})
+    @ValueSource(strings = {"retention", "compaction"})
     void backfillIsRefusedIfItsFilesAreReplaced(String change) {
         long lastDay = START + (DAY_COUNT - 1) * DAY;
         fixture.beforeCommit = switch (change) {
             case "retention" -> () -> fixture.removeRowsBefore(lastDay);
-            case "erasure" -> () -> fixture.eraseRows(lastDay);
+
             default -> fixture::compactRows;
         };
         assertThat(fixture.getMaintainer().runStep()).isFalse();
         assertThat(fixture.loadIndex().summaries()).isEmpty();
+        finishMaintenance();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+    void backfillLosesOnlyTheDayOfAConcurrentErasure(boolean erasesDuringCommit, int earlierStepCount) {
+        if (earlierStepCount > 0) {
+            fixture.getMaintainer().runStep();
+        }
+        long stepEnd = earlierStepCount > 0 ? findValidTimes().findMinTime() : START + DAY_COUNT * DAY;
+        long erasedDay = Math.floorDiv(stepEnd - 1, DAY) * DAY;
+        Runnable erasure = () -> fixture.eraseRows(erasedDay);
+        if (erasesDuringCommit) {
+            fixture.afterHeadRead = erasure;
+        } else {
+            fixture.beforeCommit = erasure;
+        }
+
+        assertThat(fixture.getMaintainer().runStep()).isTrue();
+
+        assertThat(findValidTimes().overlaps(erasedDay, erasedDay + DAY - 1)).isFalse();
+        assertThat(findValidTimes().contains(erasedDay - 1)).isTrue();
+        checkCells();
+        fixture.afterHeadRead = () -> {};
         finishMaintenance();
     }
 
