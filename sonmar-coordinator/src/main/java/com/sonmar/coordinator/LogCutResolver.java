@@ -44,6 +44,9 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     /** Timestamps do not follow the clock backwards by less than this. A longer step is the correction of a wrong clock. */
     private static final long MAX_CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+    /** Two clocks that follow the cluster's differ by less. A client that is further ahead has a wrong one. */
+    private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private final String clusterSuffix;
     private final List<String> ancestorSuffixes;
     private final CatalogStore catalogStore;
@@ -374,7 +377,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             return null;
         }
         long timestampMicros = lastTimestampMicros.updateAndGet(lastMicros -> {
-            long nowMicros = toEpochMicros(clock.instant());
+            long nowMicros = getTimeMicros(round);
             return lastMicros - nowMicros > MAX_CLOCK_STEP_MICROS ? nowMicros : Math.max(lastMicros, nowMicros);
         });
         return new OpenCut(
@@ -383,6 +386,14 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 pinned.pin(),
                 round.tableVersions(),
                 closeListener);
+    }
+
+    /** A version that is computed from {@code now()} must not precede those of other gateways' earlier writes. */
+    private long getTimeMicros(CutRound round) {
+        long localMicros = toEpochMicros(clock.instant());
+        return round.latestClientMicros() - localMicros > MAX_CLOCK_SKEW_MICROS
+                ? localMicros
+                : Math.max(localMicros, round.latestClientMicros());
     }
 
     private static boolean hasLaterBarrier(CutRound round, Catalog catalog) {

@@ -54,7 +54,7 @@ class CutRoundBatcherTest {
         };
         CutRoundBatcher batcher = new CutRoundBatcher(
                 () -> CompletableFuture.completedFuture(
-                        new CutRound(List.of(logPosition.get()), 0, TableVersions.ofAll(0))),
+                        new CutRound(List.of(logPosition.get()), 0, TableVersions.ofAll(0), 0)),
                 maxDelay,
                 clock);
         for (int burst = 0; burst < burstCount; burst++) {

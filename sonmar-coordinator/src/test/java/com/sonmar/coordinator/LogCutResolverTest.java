@@ -63,6 +63,16 @@ class LogCutResolverTest {
     }
 
     @Test
+    void timestampFollowsAnotherClientsClockUnlessThatIsWrong() {
+        long localMicros = takeFreshCut().timestampMicros();
+
+        log.setLatestClientMicros(localMicros + 5_000_000);
+        assertThat(takeFreshCut().timestampMicros()).isEqualTo(localMicros);
+        log.setLatestClientMicros(localMicros + 100_000);
+        assertThat(takeFreshCut().timestampMicros()).isEqualTo(localMicros + 100_000);
+    }
+
+    @Test
     void findsTheLatestCutShortlyBeforeATime() {
         long firstMicros = takeFreshCut().timestampMicros();
         now = now.plusSeconds(1);

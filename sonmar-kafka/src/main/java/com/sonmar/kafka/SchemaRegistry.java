@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMap;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.kafka.client.ClientSecrets;
@@ -53,18 +54,18 @@ final class SchemaRegistry {
                 : ByteBuffer.wrap(value).getInt(1);
     }
 
-    /** Returns the schemas of {@code records} by ID, without those that do not exist. It throws if the registry cannot tell. */
+    /** Returns the schemas of {@code records} by ID, without those that do not exist. It throws if the registry cannot tell. Any thread may use the result. */
     Map<Integer, Schema> loadSchemas(List<ConsumerRecord<byte[], byte[]>> records) {
         if (cachedCharacterCount > MAX_CACHED_CHARACTERS) {
             schemasById.clear();
             cachedCharacterCount = 0;
         }
-        records.stream()
+        return records.stream()
                 .map(record -> findSchemaId(record.value()))
                 .filter(Objects::nonNull)
                 .distinct()
-                .forEach(id -> schemasById.computeIfAbsent(id, this::fetchSchema));
-        return schemasById;
+                .filter(id -> schemasById.computeIfAbsent(id, this::fetchSchema) != null)
+                .collect(ImmutableMap.toImmutableMap(id -> id, id -> Objects.requireNonNull(schemasById.get(id))));
     }
 
     private @Nullable Schema fetchSchema(int id) {

@@ -27,6 +27,7 @@ final class RequestRouter {
     private final ShardSet shards;
     private final EntryReader entryReader;
     private final EntryAdmission admission;
+    private final LatestClientTime clientTime = new LatestClientTime();
     private boolean isStopped;
 
     RequestRouter(ServerEnvironment environment, ReplicationContext context, ShardSet shards, EntryReader entryReader) {
@@ -52,9 +53,10 @@ final class RequestRouter {
             List<byte[]> encodedProposals = Lists.transform(request.attempts(), ClientProtocol.Attempt::proposal);
             List<Proposal> proposals =
                     encodedProposals.stream().map(Proposal::decode).toList();
-            return submitEntries(
-                    encodedProposals,
-                    () -> shards.getCommitShard().getRole(request.epoch()).commit(request, proposals));
+            return submitEntries(encodedProposals, () -> {
+                clientTime.advanceTo(request.timeMicros());
+                return shards.getCommitShard().getRole(request.epoch()).commit(request, proposals);
+            });
         });
         environment
                 .rpcServer()
@@ -142,9 +144,10 @@ final class RequestRouter {
     }
 
     private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {
+        long latestClientMicros = clientTime.advanceTo(request.timeMicros());
         Shard<CommitLeader> shard = shards.getCommitShard();
         if (shard.findRole() instanceof CommitLeader leader) {
-            return leader.confirmCut(request);
+            return leader.confirmCut(request, latestClientMicros);
         }
         return shard.isUnfencedFollower()
                 ? new ClientProtocol.FollowerConfirmation(

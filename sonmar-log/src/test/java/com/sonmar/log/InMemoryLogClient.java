@@ -41,6 +41,7 @@ public final class InMemoryLogClient implements LogClient {
     private final Map<String, LogRegister> registers = new TreeMap<>();
     private final Map<String, RequestRegistration> legacyRegistrations = new HashMap<>();
     private Barrier lastBarrier = new Barrier(0, Barrier.NO_COMMIT_ID, new byte[0]);
+    private long latestClientMicros;
     private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
 
     public InMemoryLogClient(int shardCount) {
@@ -168,10 +169,15 @@ public final class InMemoryLogClient implements LogClient {
                 .collect(Collectors.toMap(key -> key, outcomesByKey::get)));
     }
 
+    public synchronized void setLatestClientMicros(long timeMicros) {
+        latestClientMicros = timeMicros;
+    }
+
     @Override
     public synchronized CompletableFuture<CutRound> runCutRound() {
         List<Long> positions = getCut().positions();
-        return completedFuture(new CutRound(positions, lastBarrier.version(), TableVersions.ofAll(records.size())));
+        return completedFuture(new CutRound(
+                positions, lastBarrier.version(), TableVersions.ofAll(records.size()), latestClientMicros));
     }
 
     @Override

@@ -54,6 +54,10 @@ SELECT channel, count(*) FROM events GROUP BY DISTINCT ROLLUP (channel), ROLLUP 
 SELECT label, count(*), sum(id), string_agg(label, ',') FROM vacant GROUP BY GROUPING SETS (label, (), ())
 SELECT upper(channel), grouping(upper(channel)), rank() OVER (PARTITION BY grouping(upper(channel)) ORDER BY sum(amount)), array_agg(event_id ORDER BY event_id) FROM events GROUP BY ROLLUP (1)
 SELECT * FROM (SELECT channel, count(*) FROM events GROUP BY ROLLUP (1)) t WHERE channel IS NULL
+SELECT upper(channel) AS period, upper(channel) AS day, count(*) FROM events GROUP BY ROLLUP (1, 2)
+SELECT upper(channel) AS a, upper(channel) AS b, upper(channel) AS c, count(*) FROM events GROUP BY CUBE (c, upper(channel), b)
+SELECT channel, channel, count(*) FROM events GROUP BY ROLLUP (2)
+SELECT channel, channel, count(*) FROM events GROUP BY ROLLUP (1, 2)
 SELECT grouping(channel) FROM events GROUP BY channel
 SELECT grouping(amount) FROM events GROUP BY channel
 SELECT name FROM stores GROUP BY ROLLUP (store_id)

@@ -26,6 +26,7 @@ import com.sonmar.sql.statement.SchemaCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,20 @@ class SchemaEditorTest {
                         .values())
                 .extracting(Source::relationId)
                 .containsExactly(3L);
+    }
+
+    @Test
+    void storedRegclassLiteralOfAnIndexNeedsItsSchemaOutsidePublic() {
+        draft.applyEdit(CatalogEdit.forObject(new Schema(10, "east", Account.ADMIN_ID)));
+        TableDefinition table = createTable(1, "orders");
+        Consumer<String> defineCondition = name ->
+                Policies.defineCondition(table, "id = '" + name + "'::regclass::oid::int", "UTC", draft.getLookup());
+        defineCondition.accept("orders_pkey");
+
+        draft.setSearchPath(new SearchPath(List.of("east", "public"), Schema.TEMPORARY_ALIAS));
+
+        assertThatThrownBy(() -> defineCondition.accept("orders_pkey")).hasMessageContaining("needs its schema");
+        defineCondition.accept("east.orders_pkey");
     }
 
     @ParameterizedTest

@@ -91,8 +91,7 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
         }
         runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
             memory.reserve(Batches.getFlatSizeInBytes(rows.rows()));
-            InputRows applied =
-                    !getTable().isVersioned() || statement.comparesVersions() ? rows : resolveStaleChanges(rows, input);
+            InputRows applied = getTable().isVersioned() ? resolveStaleChanges(rows, input) : rows;
             changes.add(validator.validate(
                     applied.withFirstColumns(getTable().columns().size())));
             if (cut.findReturnedRows() instanceof ReturnedRows returned) {

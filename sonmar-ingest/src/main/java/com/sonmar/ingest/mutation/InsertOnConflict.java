@@ -126,10 +126,10 @@ public final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public VersionLineage traceVersion() {
-        if (!(action instanceof ConflictAction.DoUpdate update)) {
-            return VersionLineage.UNTIMED;
-        }
         int column = KeyVersions.getColumn(table);
+        if (!(action instanceof ConflictAction.DoUpdate update)) {
+            return VersionLineage.traceColumn(source, column);
+        }
         int columnCount = table.columns().size();
         VersionLineage updated = VersionLineage.traceExpression(
                 update.newRow().get(column),
@@ -247,13 +247,16 @@ public final class InsertOnConflict implements KeyedStatement {
             } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
                 throw toRepeatedKeyError(table, proposed.getFirst());
             } else {
-                // A row below the version of the key's delete leaves the key free for the next one.
+                // A row below the version of the key's delete leaves the key free for the next one. If all are, the
+                // caller omits or advances the first.
                 Long deletedVersion = input.findVersion(key);
-                proposed.stream()
-                        .filter(row -> deletedVersion == null
-                                || requireNonNull(KeyVersions.findVersion(table, row)) >= deletedVersion)
-                        .findFirst()
-                        .ifPresent(row -> insertedRows.put(key, row));
+                insertedRows.put(
+                        key,
+                        proposed.stream()
+                                .filter(row -> deletedVersion == null
+                                        || requireNonNull(KeyVersions.findVersion(table, row)) >= deletedVersion)
+                                .findFirst()
+                                .orElse(proposed.getFirst()));
             }
         }
         Iterator<RowKey> remainingKeys = keys.iterator();

@@ -56,7 +56,7 @@ public interface KeyedStatement {
     /** Returns how it computes the versions of changes that depend on their keys' rows. The table has a version column. */
     VersionLineage traceVersion();
 
-    /** Returns whether it leaves out the changes whose version is below that of their key. */
+    /** Returns whether {@link #evaluateAll} leaves out the changes whose version is below that of their key. */
     default boolean comparesVersions() {
         return false;
     }

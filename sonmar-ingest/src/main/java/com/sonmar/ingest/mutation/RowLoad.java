@@ -125,7 +125,8 @@ public final class RowLoad implements KeyedStatement {
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
         List<GivenRow> refusedUpdates = new ArrayList<>();
-        foldKeys(keys, input, output, refusedUpdates);
+        // An INSERT has only whole rows, and the caller may advance a version that a concurrent write has overtaken.
+        foldKeys(keys, source == null ? input : new VersionedInput(input, Map.of()), output, refusedUpdates);
         checkNoneRefused(refusedUpdates);
     }
 
@@ -141,7 +142,7 @@ public final class RowLoad implements KeyedStatement {
 
     @Override
     public VersionLineage traceVersion() {
-        return VersionLineage.UNTIMED;
+        return source == null ? VersionLineage.UNTIMED : VersionLineage.traceColumn(source, versionColumn);
     }
 
     @Override

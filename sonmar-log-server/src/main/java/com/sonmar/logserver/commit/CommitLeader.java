@@ -70,13 +70,14 @@ public final class CommitLeader implements LeaderRole {
         return validator.commit(request, proposals);
     }
 
-    public ClientProtocol.LeaderConfirmation confirmCut(ClientProtocol.CutRequest request) {
+    public ClientProtocol.LeaderConfirmation confirmCut(ClientProtocol.CutRequest request, long latestClientMicros) {
         return new ClientProtocol.LeaderConfirmation(
                 leader.getRecord().epoch().number(),
                 leader.getCommits().getCommittedEnd(),
                 writer.getCommittedCut(),
                 writer.findChangedSlots(request.previousRecordEnd()),
-                space);
+                space,
+                latestClientMicros);
     }
 
     public CompletableFuture<Barrier> writeBarrier(Barrier barrier) {

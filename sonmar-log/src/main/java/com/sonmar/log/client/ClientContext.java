@@ -5,6 +5,9 @@ import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.rpc.RpcClient;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 
@@ -16,11 +19,16 @@ import java.util.Set;
  */
 record ClientContext(
         EventLoop loop,
+        InstantSource clock,
         RpcClient rpc,
         ShardDirectory directory,
         Duration requestTimeout,
         List<Set<ShardCall<?, ?>>> callsByShard,
         List<Long> committedEnds) {
+    long getTimeMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    }
+
     int getCommitShard() {
         return CommitRecord.getCommitShard(committedEnds.size());
     }

@@ -71,7 +71,8 @@ final class CommitSender {
     private CompletableFuture<List<ClientProtocol.CommitReply>> sendAttempts(
             Destination destination, List<ClientProtocol.Attempt> attempts) {
         long firstPendingSequence = pendingSequences.isEmpty() ? nextSequence : pendingSequences.getFirst();
-        var request = new ClientProtocol.Commit(destination.epoch(), producerId, firstPendingSequence, attempts);
+        var request = new ClientProtocol.Commit(
+                destination.epoch(), producerId, firstPendingSequence, context.getTimeMicros(), attempts);
         return context.rpc()
                 .call(destination.address(), ClientProtocol.COMMIT, request, ShardCall.ATTEMPT_TIMEOUT)
                 .thenApply(reply -> Collections.nCopies(attempts.size(), reply));

@@ -150,7 +150,7 @@ final class CutRoundRunner {
                             .call(
                                     address,
                                     ClientProtocol.CUT,
-                                    new ClientProtocol.CutRequest(previousRecordEnd),
+                                    new ClientProtocol.CutRequest(previousRecordEnd, context.getTimeMicros()),
                                     CALL_TIMEOUT);
                     call.whenComplete((reply, failure) -> context.loop().executeUnordered(() -> {
                         pendingAddresses.remove(address);
@@ -189,7 +189,8 @@ final class CutRoundRunner {
             lastResult = new CutRound(
                     List.copyOf(confirmation.cut().positions()),
                     confirmation.cut().barrierVersion(),
-                    tableVersions);
+                    tableVersions,
+                    confirmation.latestClientMicros());
             return lastResult;
         }
 

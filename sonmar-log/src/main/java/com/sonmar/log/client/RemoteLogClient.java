@@ -36,6 +36,7 @@ import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,12 +74,19 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
      * @param producerId unique among all clients, past and present
      */
     public RemoteLogClient(
-            EventLoop loop, RpcClient rpc, EpochStore epochStore, int shardCount, long producerId, Settings settings) {
-        this(loop, rpc, epochStore, shardCount, producerId, settings, null, ShardDirectory::start);
+            EventLoop loop,
+            InstantSource clock,
+            RpcClient rpc,
+            EpochStore epochStore,
+            int shardCount,
+            long producerId,
+            Settings settings) {
+        this(loop, clock, rpc, epochStore, shardCount, producerId, settings, null, ShardDirectory::start);
     }
 
     private RemoteLogClient(
             EventLoop loop,
+            InstantSource clock,
             RpcClient rpc,
             EpochStore epochStore,
             int shardCount,
@@ -88,6 +96,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             BiConsumer<ShardDirectory, Consumer<ShardRecord>> startDirectory) {
         context = new ClientContext(
                 loop,
+                clock,
                 rpc,
                 new ShardDirectory(loop, epochStore, shardCount + 1),
                 settings.get(LogSettings.REQUEST_TIMEOUT),
@@ -122,6 +131,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             BiConsumer<ShardDirectory, Consumer<ShardRecord>> startDirectory) {
         return new RemoteLogClient(
                 new ThreadEventLoop("log-client", failure -> LOGGER.error("a log client task failed", failure)),
+                metadata.getClock(),
                 rpc,
                 metadata.getEpochStore(),
                 metadata.getClusterInfo().shardCount(),

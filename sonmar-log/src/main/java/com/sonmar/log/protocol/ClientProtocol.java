@@ -60,8 +60,10 @@ public final class ClientProtocol {
      * Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed.
      *
      * @param firstPendingSequence the producer has stopped waiting for all lower sequences
+     * @param timeMicros the producer's clock
      */
-    public record Commit(long epoch, long producerId, long firstPendingSequence, List<Attempt> attempts) {}
+    public record Commit(
+            long epoch, long producerId, long firstPendingSequence, long timeMicros, List<Attempt> attempts) {}
 
     /**
      * @param hasEarlierEpochAttempt an attempt in an earlier epoch may have been written
@@ -100,8 +102,11 @@ public final class ClientProtocol {
     /** @param registration the payload of a registration, otherwise empty */
     public record LegacyKeyReply(boolean isFound, long rowCount, byte[] registration) {}
 
-    /** @param previousRecordEnd that of the client's previous round, or 0 */
-    public record CutRequest(long previousRecordEnd) {}
+    /**
+     * @param previousRecordEnd that of the client's previous round, or 0
+     * @param timeMicros the client's clock
+     */
+    public record CutRequest(long previousRecordEnd, long timeMicros) {}
 
     /** The role that a node had in the commit shard when it got the request. */
     public sealed interface CutReply {}
@@ -110,7 +115,8 @@ public final class ClientProtocol {
      * @param recordEnd the index after the last committed record
      * @param changedSlotMask the slots of {@code TableVersions} that may have a part in a record from the previous end on
      */
-    public record LeaderConfirmation(long epoch, long recordEnd, CutPositions cut, long changedSlotMask, LogSpace space)
+    public record LeaderConfirmation(
+            long epoch, long recordEnd, CutPositions cut, long changedSlotMask, LogSpace space, long latestClientMicros)
             implements CutReply {}
 
     public record FollowerConfirmation(long epoch) implements CutReply {}

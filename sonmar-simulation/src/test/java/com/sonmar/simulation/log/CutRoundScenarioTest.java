@@ -8,6 +8,8 @@ import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.simulation.environment.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,27 @@ class CutRoundScenarioTest {
         List<CompletableFuture<CutRound>> rounds = List.of(startRound(), startRound());
 
         assertThat(rounds).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void roundHasTheTimeOfACommitFromAClientWhoseClockIsAhead() {
+        LogClient aheadWriter = cluster.startClient(InstantSource.fixed(Instant.ofEpochMilli(100)));
+
+        scheduler.getResult(Commits.commitPart(aheadWriter, 0, 10));
+
+        assertThat(scheduler.getResult(reader.runCutRound()).latestClientMicros())
+                .isEqualTo(100_000);
+    }
+
+    @Test
+    void newLeaderHasTheTimesOfEarlierRounds() {
+        scheduler.getResult(cluster.startClient(InstantSource.fixed(Instant.ofEpochMilli(100)))
+                .runCutRound());
+
+        cluster.getLeader(CommitRecord.getCommitShard(1)).kill();
+
+        assertThat(scheduler.getResult(reader.runCutRound()).latestClientMicros())
+                .isEqualTo(100_000);
     }
 
     @Test

@@ -27,6 +27,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -87,10 +89,15 @@ public final class LogCluster {
     }
 
     public LogClient startClient() {
+        return startClient(InstantSource.fixed(Instant.EPOCH));
+    }
+
+    LogClient startClient(InstantSource clock) {
         SimulatedProcess process = new SimulatedProcess("client-" + clientProcesses.size(), scheduler);
         clientProcesses.add(process);
         return new RemoteLogClient(
                 process,
+                clock,
                 network.connect(process),
                 epochStore.connect(process),
                 shardCount,

@@ -302,6 +302,7 @@ final class NamedRelations {
             storedName = resolveName(reference);
             if (tables.findTable(storedName).isEmpty()
                     && tables.findView(storedName).isEmpty()) {
+                checkStorableLiteral(reference);
                 return literal;
             }
         }
@@ -311,6 +312,17 @@ final class NamedRelations {
             uses.zonedLiterals().put(literal, name);
         }
         return new Value(literal.type(), ByteString.ofUtf8(name));
+    }
+
+    /** The literal of an index has no source, so a stored text later resolves it in {@code public}. */
+    private void checkStorableLiteral(TableReference reference) {
+        if (viewDepth > 0
+                && reference.schema() == null
+                && !tables.resolveNewName(reference.toRelationName()).equals(reference.name())) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "the regclass literal \"%s\" of a view, policy or default names no table or view, so it needs its schema",
+                    reference.name());
+        }
     }
 
     /** Resolves a stored literal without a source, as release 0.4.0 wrote it. Its author's search path is unknown, so the name must be unique. */

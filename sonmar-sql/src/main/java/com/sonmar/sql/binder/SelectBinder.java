@@ -1,6 +1,7 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -14,11 +15,14 @@ import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,6 +30,13 @@ import java.util.stream.Stream;
 final class SelectBinder {
     /** {@code sortKeys} are expressions over the input of {@code query}. */
     record Result(BoundQuery query, List<Expression> sortKeys) {}
+
+    /** @param outputIndex that of the output which the key names, or else of the first equal one; negative if there is none */
+    private record GroupKey(Expression expression, int outputIndex) {
+        Expression getExpression(SelectList list) {
+            return outputIndex < 0 ? expression : list.expressions().get(outputIndex);
+        }
+    }
 
     private final BindContext context;
     private final Placeholders placeholders;
@@ -61,6 +72,7 @@ final class SelectBinder {
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Relation sourceRows = rows.getRelation();
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
+        List<Set<Expression>> groupingSets = bindGroupingSets();
         List<Expression> sortKeys = orderBy.stream()
                 .map(item -> bindSortKey("ORDER BY", item.expression()))
                 .toList();
@@ -68,7 +80,6 @@ final class SelectBinder {
                 .map(key -> bindSortKey("DISTINCT ON", key))
                 .toList();
         checkDistinctKeys(distinctKeys, sortKeys);
-        List<Set<Expression>> groupingSets = bindGroupingSets();
         if (select.distinct()) {
             list.expressions().replaceAll(context.getCoercions()::resolveUnknown);
         }
@@ -140,12 +151,33 @@ final class SelectBinder {
         if (groupBy == null) {
             return List.of(Set.of());
         }
-        Map<ExpressionNode, Expression> keys = new IdentityHashMap<>();
+        Map<ExpressionNode, GroupKey> keys = new IdentityHashMap<>();
+        groupBy.sets().forEach(set -> set.forEach(node -> keys.computeIfAbsent(node, this::bindGroupKey)));
+        if (groupBy.sets().size() > 1) {
+            separateEqualOutputs(keys.values());
+        }
         Stream<Set<Expression>> sets = groupBy.sets().stream()
                 .map(set -> new LinkedHashSet<>(set.stream()
-                        .map(node -> keys.computeIfAbsent(node, this::bindGroupKey))
+                        .map(node -> Objects.requireNonNull(keys.get(node)).getExpression(list))
                         .toList()));
         return (groupBy.distinct() ? sets.distinct() : sets).toList();
+    }
+
+    /** Two outputs with the same expression are two keys, of which a grouping set may have one. The later gets another form of it. */
+    private void separateEqualOutputs(Collection<GroupKey> keys) {
+        Set<Expression> earlierKeys = new HashSet<>();
+        keys.stream()
+                .mapToInt(GroupKey::outputIndex)
+                .filter(index -> index >= 0)
+                .distinct()
+                .sorted()
+                .forEach(index -> {
+                    Expression key = list.expressions().get(index);
+                    while (!earlierKeys.add(key)) {
+                        key = new Expression.Coalesce(List.of(key, new Expression.Constant(Value.ofNull(key.type()))));
+                    }
+                    list.expressions().set(index, key);
+                });
     }
 
     private boolean isAggregated(Expression expression) {
@@ -185,11 +217,11 @@ final class SelectBinder {
     }
 
     /** In GROUP BY, an input column hides a label of the same name. */
-    private Expression bindGroupKey(ExpressionNode node) {
+    private GroupKey bindGroupKey(ExpressionNode node) {
         boolean isInputColumn = isCollatedColumn(node)
                 || (node instanceof ColumnName column && from.scope().findField(column) != null);
-        Expression key =
-                bindKey(Clause.GROUP_BY, node, isInputColumn ? SelectList.NOT_FOUND : list.findIndex("GROUP BY", node));
+        int outputIndex = isInputColumn ? SelectList.NOT_FOUND : list.findIndex("GROUP BY", node);
+        Expression key = bindKey(Clause.GROUP_BY, node, outputIndex);
         if (placeholders.contains(key, Placeholders.WindowFunction.class)) {
             throw new SqlException(
                     SqlState.WINDOWING_ERROR, node.offset(), "window functions are not allowed in GROUP BY");
@@ -198,7 +230,8 @@ final class SelectBinder {
             throw new SqlException(
                     SqlState.GROUPING_ERROR, node.offset(), "aggregate functions are not allowed in GROUP BY");
         }
-        return key;
+        return new GroupKey(
+                key, outputIndex == SelectList.NOT_FOUND ? list.expressions().indexOf(key) : outputIndex);
     }
 
     private Expression bindKey(Clause clause, ExpressionNode node, int outputIndex) {

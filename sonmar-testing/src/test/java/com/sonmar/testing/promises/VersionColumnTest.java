@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
@@ -170,6 +171,26 @@ class VersionColumnTest extends TwoSessionFixture {
         second.execute("UPDATE t SET n = 20, at = '2999-01-01' WHERE id = 1");
         first.assertFails("40001", "COMMIT");
         assertRows("(SELECT id, n FROM t) counters", "1:20 2:1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t VALUES (1, 500, now())                        | UPDATE t SET n = 10, at = now()
+            INSERT INTO t (id, n) SELECT 1, 500                         | UPDATE t SET n = 10, at = now()
+            DELETE FROM t; INSERT INTO t VALUES (1, 500, now())         | UPDATE t SET n = 10, at = now()
+            INSERT INTO t VALUES (2, 500, now()) ON CONFLICT DO NOTHING | INSERT INTO t VALUES (2, 10, now()); DELETE FROM t
+            INSERT INTO t VALUES (1, 500, now()) ON CONFLICT (id) DO UPDATE SET n = 500, at = now() | UPDATE t SET at = now(); DELETE FROM t
+            """)
+    void overtakenInsertWithTheCurrentTimeAsVersionApplies(String change, String concurrentChange) throws SQLException {
+        first.execute(
+                "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, n int, at timestamptz DEFAULT now()) WITH (version_column = 'at')");
+        first.execute("INSERT INTO t VALUES (1, 0, now())");
+
+        first.execute("BEGIN;" + change);
+        second.execute(concurrentChange);
+        first.execute("COMMIT");
+
+        assertRows("(SELECT n FROM t) t", "500");
     }
 
     /** The message's sleep lets the other session write between its statements. No row count has been reported at its commit. */
