@@ -18,10 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +87,7 @@ final class DeltaFanOut implements AutoCloseable {
         if (!canCallGroup(request)) {
             return CacheResult.of(CacheOutcome.COLD);
         }
-        Map<Member, List<Integer>> shardsByOwner = assignShards(request.shards());
+        Map<Member, List<Integer>> shardsByOwner = allowsReplicas(request) ? assignToReadyHolders(request.shards()) : assignShards(request.shards());
         if (allowsReplicas(request) && hedgeBudget.recordCalls(shardsByOwner.size() - 1)) {
             outputsUntilMedian.set(Math.ceilDiv(shardsByOwner.size(), 2));
         }
@@ -170,7 +173,7 @@ final class DeltaFanOut implements AutoCloseable {
                 } else {
                     threads.submit(() -> reader.completeAsync(
                             () -> {
-                                CacheResult result = finishRemotePart(worker, worker.equals(owner), request, call);
+                                CacheResult result = finishRemotePart(worker, request, call);
                                 return () -> result;
                             },
                             Runnable::run));
@@ -214,7 +217,8 @@ final class DeltaFanOut implements AutoCloseable {
 
     /** What a replica cannot answer goes to the owner, and the shards of a failed owner go to its substitutes. */
     private CacheResult finishRemotePart(
-            Member worker, boolean isOwner, CacheRequest.Delta part, WorkerClient.CacheCall call) {
+            Member worker, CacheRequest.Delta part, WorkerClient.CacheCall call) {
+        boolean isOwner = assignShards(part.shards()).keySet().equals(Set.of(worker));
         Attempt firstAttempt = Attempt.FIRST;
         try {
             CacheResult result = caller.readResult(call, resultMemory);
@@ -234,18 +238,32 @@ final class DeltaFanOut implements AutoCloseable {
                 firstAttempt));
     }
 
-    /** A substitute has to load a lost worker's rows, so only a request that waits for rows goes to one. */
+    /** A substitute has to load the rows that no worker holds, so only a request that waits for rows goes to one. */
     private boolean canCallGroup(CacheRequest.Delta request) {
-        return request.policy().waitsForRows() || group.isComplete(directory::isAvailable);
+        return request.policy().waitsForRows() || group.canReadShards(directory::isAvailable);
     }
 
     private Map<Member, List<Integer>> assignShards(List<Integer> shards) {
         return shards.stream().collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAlive)));
     }
 
+    /** Like {@link #assignShards}, but prefers another group's holder to one that is unresponsive or still ramps up. */
+    private Map<Member, List<Integer>> assignToReadyHolders(List<Integer> shards) {
+        WorkerAssignment assignment = directory.getAssignment();
+        int rampKey = ThreadLocalRandom.current().nextInt();
+        long nowNanos = System.nanoTime();
+        Predicate<Member> isReady = holder -> directory.isAvailable(holder)
+                && assignment.isResponsive(holder)
+                && group.hasRampedUp(holder, rampKey, nowNanos);
+        return shards.stream()
+                .collect(Collectors.groupingBy(shard -> group.findHolder(shard, isReady) instanceof Member holder
+                        ? holder
+                        : group.findShardOwner(shard, directory::isAlive)));
+    }
+
     /**
      * A refresh waits for its slowest shard owner, so the owner's replica in another group answers if that is less loaded. A request
-     * whose purpose is to load rows stays in this group.
+     * whose purpose is to load rows stays in this group, as far as that holds the shards.
      */
     private static boolean allowsReplicas(CacheRequest.Delta request) {
         return !request.policy().waitsForRows() && request.medium() == Medium.MEMORY && !isPreload(request);

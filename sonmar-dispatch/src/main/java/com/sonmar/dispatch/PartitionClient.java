@@ -1,5 +1,6 @@
 package com.sonmar.dispatch;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.incremental.segment.PartitionPeers;
 import com.sonmar.metadata.Member;
@@ -13,7 +14,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies partitions from the workers that have exactly this worker's planned shards in other serving groups. Thread-safe. */
+/** Copies partitions from the workers of other serving groups that are planned to own the same shards. Thread-safe. */
 public final class PartitionClient implements PartitionPeers {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionClient.class);
 
@@ -41,11 +42,10 @@ public final class PartitionClient implements PartitionPeers {
     @Override
     public List<Function<Request, Reply>> listPeers() {
         WorkerAssignment assignment = directory.getAssignment();
-        List<Integer> slots = assignment.findGroup(self).listPlannedSlots(self);
         return assignment.getPlannedWorkers().stream()
-                .filter(peer -> !peer.name().equals(self.name())
-                        && assignment.findGroup(peer).listPlannedSlots(peer).equals(slots))
-                .<Function<Request, Reply>>map(peer -> request -> callPeer(peer, request))
+                .filter(peer -> assignment.findGroup(peer) != assignment.findGroup(self))
+                .<Function<Request, Reply>>map(peer -> request -> assignment.findGroup(peer).listPlannedSlots(peer)
+                        .containsAll(Lists.transform(request.shards(), ServingGroup::getSlot)) ? callPeer(peer, request) : Reply.NONE)
                 .toList();
     }
 

@@ -2,39 +2,52 @@ package com.sonmar.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Maps;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Workers that divide all shards, with their tails and segments, and all views among themselves. The membership determines the
- * planned division. A shard or a view moves to its planned owner only once that reports to hold it.
+ * Workers that divide all shards, with their tails and segments, and all views among themselves. A {@link ShardDivision} determines the
+ * planned owners. A shard or a view moves to its planned owner only once that reports to hold it, and other groups serve a shard that
+ * none of this group's workers holds.
  */
 public final class ServingGroup {
     static final int MAX_SIZE = 16;
 
-    /** A group that has loaded shards takes its views back evenly over this period, so that new processes compile under a low load. */
-    static final Duration RAMP_PERIOD = Duration.ofSeconds(20);
+    /** A new process takes its views and deltas over evenly during this period, so that it compiles under a low load. */
+    public static final Duration RAMP_PERIOD = Duration.ofSeconds(20);
+
+    /** A lost worker has this long to restart, provided that another group holds its shards. */
+    static final Duration RESTART_TIMEOUT = Duration.ofMinutes(1);
+
+    /** A worker that still replies this long after it has left the membership is draining. */
+    static final Duration DRAIN_DETECTION_DELAY = Duration.ofSeconds(2);
 
     private final List<Member> plannedMembers;
+    private final ShardDivision division;
     private final List<Member> plannedOwners;
     private final Map<Member, WorkerStatuses.Report> reports;
+    private final Predicate<Member> isInGroup;
+    private final List<String> reportedHomeOwnerNames;
+
+    /** The planned owner comes first, then this group's other workers, and then those of other groups. */
+    private final List<List<Member>> holdersBySlot;
+
     private final List<Member> shardOwners;
     private final List<Member> viewOwners;
     private final List<Member> members;
     private final boolean isWarm;
+    private final Map<List<Member>, List<Member>> substitutesByAvailableMembers = new ConcurrentHashMap<>();
 
-    /** {@code reports} are those of the group's workers, also of those that are no longer among {@code plannedMembers}. */
+    /** {@code reports} are those of all groups' workers, also of those that have left the membership. */
     ServingGroup(
             List<Member> plannedMembers,
             Map<Member, WorkerStatuses.Report> reports,
@@ -42,18 +55,30 @@ public final class ServingGroup {
             int logShardCount) {
         this.plannedMembers = plannedMembers;
         this.reports = reports;
-        plannedOwners = assignShards(plannedMembers, groupCount, logShardCount);
-        List<Member> holders = reports.keySet().stream()
-                .sorted(Comparator.comparing(Member::name))
+        int number = WorkerAssignment.getGroupNumber(plannedMembers.getFirst(), groupCount);
+        isInGroup = worker -> WorkerAssignment.getGroupNumber(worker, groupCount) == number;
+        List<Member> reporters = reports.keySet().stream()
+                .sorted(Comparator.comparing(isInGroup.negate()::test).thenComparing(Member::name))
+                .toList();
+        List<List<String>> reportedDivisions = reporters.stream()
+                .filter(isInGroup)
+                .map(worker -> getStatus(worker).homeOwnerNames())
+                .toList();
+        reportedHomeOwnerNames =
+                reportedDivisions.stream().flatMap(List::stream).distinct().toList();
+        division = ShardDivision.create(plannedMembers, reportedDivisions, groupCount, logShardCount);
+        plannedOwners = division.assignSlots(plannedMembers);
+        holdersBySlot = IntStream.range(0, MAX_SIZE)
+                .mapToObj(slot -> Stream.concat(Stream.of(plannedOwners.get(slot)), reporters.stream())
+                        .filter(worker -> holdsShard(worker, slot))
+                        .distinct()
+                        .toList())
                 .toList();
         shardOwners = IntStream.range(0, MAX_SIZE)
-                .mapToObj(slot -> Stream.concat(Stream.of(plannedOwners.get(slot)), holders.stream())
-                        .filter(worker -> holdsShard(worker, slot))
-                        .findFirst()
-                        .orElse(plannedOwners.get(slot)))
+                .mapToObj(slot -> findHolder(slot, isInGroup) instanceof Member holder ? holder : plannedOwners.get(slot))
                 .toList();
-        List<Member> viewHolders = holders.stream()
-                .filter(worker -> requireNonNull(reports.get(worker)).status().hasViews())
+        List<Member> viewHolders = reporters.stream()
+                .filter(isInGroup.and(this::hasViews))
                 .toList();
         viewOwners = viewHolders.isEmpty() ? plannedMembers : viewHolders;
         members = Stream.concat(viewOwners.stream(), shardOwners.stream())
@@ -87,6 +112,21 @@ public final class ServingGroup {
         return holdsShard(plannedOwners.get(slot), slot);
     }
 
+    /** Returns what each member reports, so that the group keeps its division after a loss. */
+    public List<String> getHomeOwnerNames() {
+        return division.homeOwnerNames();
+    }
+
+    /** Returns how long the planned owner of {@code slot} waits before it loads that. */
+    public Duration getTakeoverDelay(int slot) {
+        List<Member> holders = holdersBySlot.get(slot);
+        if (holders.isEmpty()
+                || plannedOwners.get(slot).name().equals(getHomeOwnerNames().get(slot))) {
+            return Duration.ZERO;
+        }
+        return isInGroup.test(holders.getFirst()) ? DRAIN_DETECTION_DELAY : RESTART_TIMEOUT;
+    }
+
     Member getShardOwner(int shard) {
         return shardOwners.get(getSlot(shard));
     }
@@ -117,21 +157,65 @@ public final class ServingGroup {
         return isWarm && shardOwners.stream().allMatch(isRunning);
     }
 
-    /** Returns whether the {@link #RAMP_PERIOD} since the group last loaded a shard has reached a view. */
-    boolean hasRampedUp(int placementKey, long nowNanos) {
-        long delayNanos = Math.floorMod(VectorHashes.hashLong(placementKey), RAMP_PERIOD.toNanos());
-        for (WorkerStatuses.Report report : reports.values()) {
-            if (nowNanos - report.gainNanos() < delayNanos) {
+    /** Returns the first worker of any group that holds {@code shard} and satisfies {@code isEligible}. */
+    @Nullable
+    Member findHolder(int shard, Predicate<Member> isEligible) {
+        for (Member holder : holdersBySlot.get(getSlot(shard))) {
+            if (isEligible.test(holder)) {
+                return holder;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a delta needs no substitute: each shard has an available owner, or an available holder in any group. */
+    boolean canReadShards(Predicate<Member> isAvailable) {
+        for (int slot = 0; slot < MAX_SIZE; slot++) {
+            if (!isAvailable.test(shardOwners.get(slot)) && findHolder(slot, isAvailable) == null) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns the owner of a shard or, if that is not available, a substitute. */
+    /** Returns whether each shard has a holder in some group. */
+    boolean hasAllHolders() {
+        return !holdersBySlot.contains(List.of());
+    }
+
+    boolean hasViews(Member worker) {
+        return reports.containsKey(worker) && getStatus(worker).hasViews();
+    }
+
+    /** Returns whether {@code worker} has served for the part of the {@link #RAMP_PERIOD} that {@code key} selects. */
+    boolean hasRampedUp(Member worker, int key, long nowNanos) {
+        return reports.get(worker) instanceof WorkerStatuses.Report report
+                && nowNanos - report.gainNanos() >= Math.floorMod(VectorHashes.hashLong(key), RAMP_PERIOD.toNanos());
+    }
+
+    /** Returns whether {@code owner} has a view only in place of a lost or cold worker, and so may lack its state. */
+    boolean isViewSubstitute(Member owner, int placementKey) {
+        long weight = RendezvousHash.computeWeight(placementKey, owner);
+        for (String name : reportedHomeOwnerNames) {
+            if (RendezvousHash.computeWeight(placementKey, name.hashCode()) > weight) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns an available holder of a shard or else its owner or, if that is not available, the worker that would take it over. */
     Member findShardOwner(int shard, Predicate<Member> isAvailable) {
-        Member owner = getShardOwner(shard);
-        return isAvailable.test(owner) ? owner : findViewOwner(shard, isAvailable);
+        Member owner = findHolder(shard, isAvailable) instanceof Member holder ? holder : getShardOwner(shard);
+        if (isAvailable.test(owner)) {
+            return owner;
+        }
+        List<Member> available = plannedMembers.stream().filter(isAvailable).toList();
+        return available.isEmpty()
+                ? findViewOwner(shard, isAvailable)
+                : substitutesByAvailableMembers
+                        .computeIfAbsent(available, division::assignSlots)
+                        .get(getSlot(shard));
     }
 
     Member findViewOwner(int placementKey, Predicate<Member> isAvailable) {
@@ -147,39 +231,8 @@ public final class ServingGroup {
         return members.stream().allMatch(isAvailable);
     }
 
-    /** Divides the shards evenly, by rendezvous hashing as far as that allows, so that few tails move when a worker joins or leaves. */
-    private static List<Member> assignShards(List<Member> group, int groupCount, int logShardCount) {
-        Map<Member, Integer> workerIds = Maps.toMap(group, worker -> computeWorkerId(worker, group, groupCount));
-        record Choice(int shard, Member worker) {}
-        List<Choice> choices = IntStream.range(0, MAX_SIZE)
-                .boxed()
-                .flatMap(shard -> group.stream().map(worker -> new Choice(shard, worker)))
-                .sorted(Comparator.comparingLong(choice ->
-                        -RendezvousHash.computeWeight(choice.shard, requireNonNull(workerIds.get(choice.worker)))))
-                .toList();
-        Map<Integer, Member> owners = new TreeMap<>();
-        // A table with few buckets, or a cluster with few shards, uses only the first ones.
-        for (int shardCount : ImmutableSortedSet.of(2, 4, 8, MAX_SIZE, Math.min(logShardCount, MAX_SIZE))) {
-            for (int maxCount = shardCount / group.size(); owners.size() < shardCount; maxCount++) {
-                for (Choice choice : choices) {
-                    if (choice.shard < shardCount && Collections.frequency(owners.values(), choice.worker) < maxCount) {
-                        owners.putIfAbsent(choice.shard, choice.worker);
-                    }
-                }
-            }
-        }
-        return List.copyOf(owners.values());
+    private WorkerStatus getStatus(Member worker) {
+        return requireNonNull(reports.get(worker)).status();
     }
 
-    /** Workers with consecutive numbers in different groups share an ID, so that groups of one size divide the shards alike. */
-    private static int computeWorkerId(Member worker, List<Member> group, int groupCount) {
-        boolean hasOwnNumber = worker.servingGroup() != 0
-                && group.stream()
-                                .filter(other -> other.servingGroup() == worker.servingGroup())
-                                .count()
-                        == 1;
-        return hasOwnNumber
-                ? (worker.servingGroup() - 1) / groupCount
-                : worker.name().hashCode();
-    }
 }

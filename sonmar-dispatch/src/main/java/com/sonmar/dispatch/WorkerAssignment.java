@@ -1,7 +1,5 @@
 package com.sonmar.dispatch;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Member;
@@ -57,12 +55,7 @@ public final class WorkerAssignment {
         planGroups(workers, settings)
                 .forEach((number, members) -> groupsByNumber.put(
                         number,
-                        new ServingGroup(
-                                members,
-                                ImmutableMap.copyOf(Maps.filterKeys(
-                                        reports, worker -> getGroupNumber(worker, groupCount) == number)),
-                                groupCount,
-                                shardCount)));
+                        new ServingGroup(members, reports, groupCount, shardCount)));
         plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())
@@ -228,17 +221,39 @@ public final class WorkerAssignment {
         return isAvailable.test(owner) ? owner : RendezvousHash.findOwner(rotatedPartition, scanPool, isAvailable);
     }
 
-    /** Returns a view's owner in each complete group, in order of preference; or one available worker, if no group is complete. */
+    /**
+     * Returns a view's owner in each group that can refresh it, in order of preference; or one available worker, if no group can. The
+     * loss of a worker moves only its own views, each to the owner that has its checkpoint.
+     */
     List<Member> listViewOwners(int placementKey, Predicate<Member> isAvailable, long nowNanos) {
         List<Member> owners = getGroups().stream()
-                .filter(group -> group.isComplete(isAvailable))
-                .map(group -> group.findViewOwner(placementKey, _ -> true))
-                .sorted(Comparator.comparing((Member owner) -> !findGroup(owner).isWarm())
-                        .thenComparing(owner -> !findGroup(owner).isComplete(isResponsive))
-                        .thenComparing(owner -> !findGroup(owner).hasRampedUp(placementKey, nowNanos))
+                .filter(group -> group.canReadShards(isAvailable))
+                .map(group -> group.findViewOwner(placementKey, isAvailable))
+                .filter(isAvailable)
+                .sorted(Comparator.comparing((Member owner) -> !isServing(owner))
+                        .thenComparing(owner -> hasUnresponsiveGroup(owner, isAvailable))
+                        .thenComparing(owner -> !findGroup(owner).hasRampedUp(owner, placementKey, nowNanos))
+                        .thenComparing(owner -> findGroup(owner).isViewSubstitute(owner, placementKey))
                         .thenComparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
                 .toList();
         return owners.isEmpty() ? List.of(RendezvousHash.findOwner(placementKey, servingWorkers, isAvailable)) : owners;
+    }
+
+    private boolean isServing(Member viewOwner) {
+        ServingGroup group = findGroup(viewOwner);
+        return group.hasViews(viewOwner) && group.hasAllHolders();
+    }
+
+    /** Lost and cold members get no deltas, so they do not count. */
+    private boolean hasUnresponsiveGroup(Member viewOwner, Predicate<Member> isAvailable) {
+        return !findGroup(viewOwner)
+                .isComplete(member -> isResponsive.test(member)
+                        || !isAvailable.test(member)
+                        || (!reports.containsKey(member) && !member.equals(viewOwner)));
+    }
+
+    boolean isResponsive(Member worker) {
+        return isResponsive.test(worker);
     }
 
     Member findCubeOwner(long tableId, Predicate<Member> isAvailable) {

@@ -66,7 +66,10 @@ public final class WorkerPeers implements CachePeers {
 
     private CacheResult callShardOwners(CacheRequest.Delta request, MemoryBudget resultMemory) {
         ServingGroup group = directory.getAssignment().findGroup(caller.self());
-        if (group.getMembers().size() == 1 && caller.isSelf(group.getShardOwner(0))) {
+        // The standby steps of a worker that warms up alone read its own rows.
+        if (group.getMembers().size() == 1
+                && caller.isSelf(group.getShardOwner(0))
+                && (group.isWarm() || !group.hasViews(caller.self()))) {
             return caller.localCache().apply(request, resultMemory);
         }
         try (DeltaFanOut fanOut = new DeltaFanOut(caller, loads, hedgeBudget, group, resultMemory, System::nanoTime)) {
@@ -78,12 +81,12 @@ public final class WorkerPeers implements CachePeers {
     @Override
     public CacheResult schedulePreload(CacheRequest.Delta request, MemoryBudget resultMemory) {
         ServingGroup group = directory.getAssignment().findGroup(caller.self());
-        if (!group.isComplete(directory::isAvailable)) {
+        if (!group.canReadShards(directory::isAvailable)) {
             return CacheResult.of(CacheOutcome.COLD);
         }
         CacheResult result = CacheResult.of(CacheOutcome.REFRESHED);
         for (Map.Entry<Member, List<Integer>> part : request.shards().stream()
-                .collect(Collectors.groupingBy(group::getShardOwner))
+                .collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAvailable)))
                 .entrySet()) {
             CacheRequest.Delta preload = request.withShards(part.getValue());
             if (caller.isSelf(part.getKey())) {

@@ -47,7 +47,7 @@ final class WorkerStatuses {
     private volatile long lastPollNanos;
     private volatile CompletableFuture<?> update = CompletableFuture.completedFuture(true);
 
-    /** @param gainNanos when the worker was first seen with the newest of its shards */
+    /** @param gainNanos when the worker was first seen to hold something */
     record Report(WorkerStatus status, long gainNanos) {}
 
     WorkerStatuses(Function<Member, CompletableFuture<WorkerStatus>> poller, LongSupplier nanoClock) {
@@ -135,11 +135,7 @@ final class WorkerStatuses {
         if (status == null || status.isEmpty()) {
             changed.remove(worker);
         } else {
-            boolean hasGained =
-                    previous != null && !previous.status.shardSlots().containsAll(status.shardSlots());
-            changed.put(
-                    worker,
-                    new Report(status, previous == null || hasGained ? nanoClock.getAsLong() : previous.gainNanos));
+            changed.put(worker, new Report(status, previous == null ? nanoClock.getAsLong() : previous.gainNanos));
         }
         if (!changed.equals(reports)) {
             reports = changed;

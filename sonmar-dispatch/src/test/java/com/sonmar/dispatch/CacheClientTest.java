@@ -155,7 +155,7 @@ class CacheClientTest implements RpcClient {
                                 IntStream.range(0, ServingGroup.MAX_SIZE)
                                         .boxed()
                                         .toList(),
-                                true)
+                                true, List.of())
                         : true);
     }
 

@@ -70,6 +70,16 @@ class DeltaHedgeTest implements RpcClient {
     }
 
     @Test
+    void replicaAnswersForALostWorker() {
+        workers.getDirectory().recordFailure(WORKERS.get(SLOW_PORT - 1));
+        for (LoadPolicy policy : List.of(LoadPolicy.NON_WAITING, LoadPolicy.WAITING)) {
+            calledPorts.clear();
+            assertThat(sumShardBits(policy)).isEqualTo(ALL_SHARD_BITS);
+            assertThat(calledPorts).containsExactlyInAnyOrder(3, REPLICA_PORT);
+        }
+    }
+
+    @Test
     void countsAPartOnceIfBothWorkersAnswer() {
         replica = page -> {
             pauseEnd.complete(true);
@@ -118,7 +128,7 @@ class DeltaHedgeTest implements RpcClient {
             Member worker = WORKERS.get(port - 1);
             return request instanceof Boolean
                     ? CompletableFuture.completedFuture(
-                            new WorkerStatus(port, PLAN.findGroup(worker).listPlannedSlots(worker), true))
+                            new WorkerStatus(port, PLAN.findGroup(worker).listPlannedSlots(worker), true, List.of()))
                     : new CompletableFuture<>();
         }
         calledPorts.add(port);

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,7 +88,7 @@ class WorkerAssignmentTest {
     }
 
     @Test
-    void lossOfAWorkerLeavesTheOtherGroupUnchangedAndInCharge() {
+    void lossOfAWorkerLeavesTheOtherGroupUnchanged() {
         List<Member> workers = createWorkers(6);
         Member lost = workers.getFirst();
         WorkerAssignment before = createWarmAssignment(workers, DEFAULTS);
@@ -100,7 +101,8 @@ class WorkerAssignmentTest {
             assertThat(otherGroupAfter.getShardOwner(key)).isEqualTo(otherGroup.getShardOwner(key));
             assertThat(before.listViewOwners(key, _ -> true, 0)).hasSize(2);
             assertThat(before.listViewOwners(key, worker -> worker != lost, 0))
-                    .containsExactly(otherGroup.findViewOwner(key, _ -> true));
+                    .contains(otherGroup.findViewOwner(key, _ -> true))
+                    .doesNotContain(lost);
             if (before.findShardOwner(key, _ -> true).equals(lost)) {
                 assertThat(before.findShardOwner(key, worker -> worker != lost))
                         .isEqualTo(otherGroup.getShardOwner(key));
@@ -108,21 +110,81 @@ class WorkerAssignmentTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {8, 12, 16})
+    void lossAndReturnOfAWorkerMoveOnlyItsOwnShards(int shardCount) {
+        List<Member> workers = createNumberedWorkers(12);
+        for (Member lost : workers) {
+            Map<Member, WorkerStatuses.Report> reports = createReports(workers, shardCount, DEFAULTS);
+            ServingGroup before = new WorkerAssignment(workers, reports, _ -> true, shardCount, DEFAULTS).findGroup(lost);
+            Map<Member, WorkerStatuses.Report> remaining = Maps.filterKeys(reports, worker -> worker != lost);
+            ServingGroup after = new WorkerAssignment(
+                            workers.stream().filter(remaining::containsKey).toList(), remaining, _ -> true, shardCount, DEFAULTS)
+                    .findGroup(lost);
+            ServingGroup returned =
+                    new WorkerAssignment(workers, remaining, _ -> true, shardCount, DEFAULTS).findGroup(lost);
+            List<Member> owners =
+                    IntStream.range(0, shardCount).mapToObj(after::getShardOwner).toList();
+            for (int shard = 0; shard < shardCount; shard++) {
+                if (before.getShardOwner(shard) == lost) {
+                    assertThat(after.getTakeoverDelay(shard)).isEqualTo(ServingGroup.RESTART_TIMEOUT);
+                    assertThat(Collections.frequency(owners, owners.get(shard)))
+                            .isLessThanOrEqualTo(Math.ceilDiv(shardCount, 5));
+                } else {
+                    assertThat(owners.get(shard)).isEqualTo(before.getShardOwner(shard));
+                }
+                assertThat(returned.getShardOwner(shard)).isEqualTo(before.getShardOwner(shard));
+                assertThat(returned.getTakeoverDelay(shard)).isZero();
+            }
+        }
+    }
+
+    /** Workers 1 and 4 are in different groups, and have different shards. They are first suspected, and then leave the membership. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void groupsServeEachOthersLostShardsAndViews(boolean areRegistered) {
+        List<Member> workers = createNumberedWorkers(12);
+        List<Member> lost = List.of(workers.get(0), workers.get(3));
+        Predicate<Member> isAvailable = worker -> !lost.contains(worker);
+        WorkerAssignment before = createWarmAssignment(workers, DEFAULTS);
+        Predicate<Member> isListed = isAvailable.or(_ -> areRegistered);
+        WorkerAssignment after = new WorkerAssignment(
+                workers.stream().filter(isListed).toList(),
+                Maps.filterKeys(createReports(workers, DEFAULTS), isListed::test),
+                isAvailable,
+                ServingGroup.MAX_SIZE,
+                DEFAULTS);
+        for (int key = 0; key < 1000; key++) {
+            List<Member> stateHolders =
+                    before.listViewOwners(key, _ -> true, 0).stream().filter(isAvailable).toList();
+            assertThat(after.listViewOwners(key, isAvailable, 0).subList(0, stateHolders.size()))
+                    .isEqualTo(stateHolders);
+        }
+        for (Member worker : lost) {
+            for (int slot : before.findGroup(worker).listPlannedSlots(worker)) {
+                assertThat(after.findGroup(worker).findShardOwner(slot, isAvailable))
+                        .isEqualTo(before.getReplicas(worker).getFirst());
+            }
+        }
+    }
+
     @Test
-    void groupThatLostAWorkerGetsNoViewsUntilItHasLoadedTheShards() {
-        List<Member> workers = createWorkers(4);
-        List<Member> remaining = workers.subList(1, 4);
-        Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
-        reports.remove(workers.getFirst());
-        Member survivor = workers.get(2);
-        long lateNanos = Duration.ofHours(1).toNanos();
-        assertThat(countGroupViews(
-                        new WorkerAssignment(remaining, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS),
-                        survivor,
-                        lateNanos))
-                .isZero();
-        assertThat(countGroupViews(createWarmAssignment(remaining, DEFAULTS), survivor, lateNanos))
-                .isPositive();
+    void shardWithoutAHolderGoesAtOnceToTheWorkerThatTakesItOver() {
+        List<Member> workers = createNumberedWorkers(12);
+        List<Member> remaining = workers.subList(2, 12);
+        Member lost = workers.getFirst();
+        ServingGroup before = createWarmAssignment(workers, DEFAULTS).findGroup(lost);
+        ServingGroup after = new WorkerAssignment(
+                        remaining,
+                        Maps.filterKeys(createReports(workers, DEFAULTS), remaining::contains),
+                        _ -> true,
+                        ServingGroup.MAX_SIZE,
+                        DEFAULTS)
+                .findGroup(lost);
+        for (int slot : before.listPlannedSlots(lost)) {
+            assertThat(after.getTakeoverDelay(slot)).isZero();
+            assertThat(before.findShardOwner(slot, remaining::contains)).isEqualTo(after.getShardOwner(slot));
+        }
     }
 
     @Test
@@ -132,25 +194,26 @@ class WorkerAssignmentTest {
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
         reports.remove(returned);
         WorkerAssignment cold = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
-        assertThat(countGroupViews(cold, returned, Duration.ofHours(1).toNanos()))
+        assertThat(countViews(cold, List.of(returned), Duration.ofHours(1).toNanos()))
                 .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
             assertThat(cold.findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
+            assertThat(cold.findGroup(returned).findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
         }
     }
 
     @Test
-    void warmGroupTakesItsViewsBackGradually() {
+    void warmWorkerTakesItsViewsBackGradually() {
         List<Member> workers = createWorkers(4);
-        Member returned = workers.getFirst();
+        List<Member> returned = workers.subList(0, 1);
         Map<Member, WorkerStatuses.Report> reports = createReports(workers, DEFAULTS);
-        reports.computeIfPresent(returned, (_, report) -> new WorkerStatuses.Report(report.status(), 0));
+        reports.computeIfPresent(returned.getFirst(), (_, report) -> new WorkerStatuses.Report(report.status(), 0));
         WorkerAssignment warm = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
-        long finalViewCount = countGroupViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
+        long finalViewCount = countViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
         long rampNanos = ServingGroup.RAMP_PERIOD.toNanos();
-        assertThat(countGroupViews(warm, returned, rampNanos / 2))
+        assertThat(countViews(warm, returned, rampNanos / 2))
                 .isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
-        assertThat(countGroupViews(warm, returned, rampNanos)).isEqualTo(finalViewCount);
+        assertThat(countViews(warm, returned, rampNanos)).isEqualTo(finalViewCount);
     }
 
     @Test
@@ -163,7 +226,7 @@ class WorkerAssignmentTest {
                 worker -> !worker.equals(paused),
                 ServingGroup.MAX_SIZE,
                 DEFAULTS);
-        assertThat(countGroupViews(assignment, paused, 0)).isZero();
+        assertThat(countViews(assignment, assignment.findGroup(paused).getMembers(), 0)).isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
             assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(paused);
         }
@@ -228,20 +291,23 @@ class WorkerAssignmentTest {
 
     /** Returns the reports of workers that have long held their planned shards. */
     private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, Settings settings) {
-        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, ServingGroup.MAX_SIZE, settings);
+        return createReports(workers, ServingGroup.MAX_SIZE, settings);
+    }
+
+    private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, int shardCount, Settings settings) {
+        WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, shardCount, settings);
         return new HashMap<>(Maps.toMap(
                 workers,
                 worker -> new WorkerStatuses.Report(
                         new WorkerStatus(
-                                worker.incarnation(), planned.findGroup(worker).listPlannedSlots(worker), true),
+                                worker.incarnation(), planned.findGroup(worker).listPlannedSlots(worker), true, planned.findGroup(worker).getHomeOwnerNames()),
                         -ServingGroup.RAMP_PERIOD.toNanos())));
     }
 
-    private static long countGroupViews(WorkerAssignment assignment, Member worker, long nowNanos) {
-        List<Member> group = assignment.findGroup(worker).getMembers();
+    private static long countViews(WorkerAssignment assignment, List<Member> workers, long nowNanos) {
         return IntStream.range(0, 1000)
                 .mapToObj(key -> assignment.listViewOwners(key, _ -> true, nowNanos))
-                .filter(owners -> group.contains(owners.getFirst()))
+                .filter(owners -> workers.contains(owners.getFirst()))
                 .count();
     }
 

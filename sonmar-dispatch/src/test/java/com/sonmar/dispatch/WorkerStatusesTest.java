@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class WorkerStatusesTest {
     private static final NodeAddress ADDRESS = new NodeAddress("localhost", 0);
     private static final Member WORKER = new Member("worker", Role.WORKER, 1, "a", ADDRESS, ADDRESS);
-    private static final WorkerStatus WARM = new WorkerStatus(1, List.of(0, 1), true);
+    private static final WorkerStatus WARM = new WorkerStatus(1, List.of(0, 1), true, List.of());
     private static final Duration TIMEOUT = Duration.ofMillis(300);
 
     private long nowNanos;
@@ -36,7 +36,7 @@ class WorkerStatusesTest {
     @Test
     void replyOfALaterProcessEndsTheEarlierOnesReport() {
         pollWorkers(List.of(WORKER));
-        reply = CompletableFuture.completedFuture(new WorkerStatus(2, WARM.shardSlots(), true));
+        reply = CompletableFuture.completedFuture(new WorkerStatus(2, WARM.shardSlots(), true, List.of()));
         assertThat(pollWorkers(List.of(WORKER))).isEmpty();
     }
 

@@ -85,14 +85,14 @@ record WarmUp(
     }
 
     /**
-     * Returns false if the rows do not fit. Waits through outages. It omits the workers that do not reply, and the tables that cannot be
+     * Waits through outages. It omits the workers that do not reply, and the tables that cannot be
      * read for another reason.
      *
      * @param isTakeover given the peers that reply, whether this worker would replace a lost one. The rows must then fit in its memory,
      *     or another group serves them faster.
      */
-    boolean loadShards(
-            Set<Integer> shards, List<Member> plannedMembers, List<Member> peers, Predicate<Set<Member>> isTakeover) {
+    ShardOwnership.LoadResult loadShards(
+            Set<Integer> shards, List<Member> plannedMembers, List<Member> peers, Predicate<Set<Member>> isTakeover, boolean isNewProcess) {
         long startNanos = System.nanoTime();
 
         Map<Member, WorkingSet> workingSets =
@@ -132,7 +132,7 @@ record WarmUp(
                     "This worker is not warm for shards {}: the rows of tables {} do not fit",
                     new TreeSet<>(shards),
                     refusedTables);
-            return false;
+            return ShardOwnership.LoadResult.REFUSED;
         }
         if (workingSets.values().stream()
                 .anyMatch(workingSet -> !workingSet.rows().isEmpty())) {
@@ -150,7 +150,8 @@ record WarmUp(
                 .mapToInt(Integer::intValue)
                 .sum();
         // Peers that are still compiling too would only have to serve this worker's views as well.
-        if (viewCount >= MIN_COMPILED_VIEW_COUNT && !hasOnlyNewPeers) {
+        boolean needsRamp = isNewProcess && viewCount >= MIN_COMPILED_VIEW_COUNT && !hasOnlyNewPeers;
+        if (needsRamp) {
             cache.runWithStandbySteps(WarmUp::awaitIdleCompiler);
         }
         LOGGER.info(
@@ -159,7 +160,7 @@ record WarmUp(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                 viewCount,
                 workingSets.size());
-        return true;
+        return needsRamp ? ShardOwnership.LoadResult.LOADED_WITH_RAMP : ShardOwnership.LoadResult.LOADED;
     }
 
     /** Returns once the JIT compiler has been busy for less than half of an interval, or at the timeout. */

@@ -265,7 +265,7 @@ public final class WorkerNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return (context.self().role() != Role.WORKER || ownership.hasEndedWarmUp()) && !isolation.isIsolated();
+        return (context.self().role() != Role.WORKER || ownership.hasEndedWarmUp(System.nanoTime())) && !isolation.isIsolated();
     }
 
     /** The worker serves its shards and views until their new owners are warm. */
@@ -437,8 +437,9 @@ public final class WorkerNode implements RoleService {
                 new ShardOwnership.Plan(
                         assignment.isRegistered(context.self()),
                         group.getPlannedMembers(),
+ group.getHomeOwnerNames(),
                         Set.copyOf(group.listPlannedSlots(context.self())),
-                        group::isAtPlannedOwner),
+                        group::isAtPlannedOwner, group::getTakeoverDelay),
                 System.nanoTime());
     }
 
@@ -448,14 +449,14 @@ public final class WorkerNode implements RoleService {
         cache.setOwnedShards(ownedShards);
     }
 
-    private Future<Boolean> startWarmUp(Set<Integer> slots, List<Member> plannedMembers) {
+    private Future<ShardOwnership.LoadResult> startWarmUp(Set<Integer> slots, List<Member> plannedMembers) {
         List<Member> peers = workers.getAssignment().listCacheWorkers().stream()
                 .filter(peer -> !peer.equals(context.self()))
                 .toList();
         ServingGroup group = workers.getAssignment().findGroup(context.self());
         Predicate<Set<Member>> isTakeover = running -> ownership.hasBeenWarm()
                 && !group.isHeldBy(owner -> owner.equals(context.self()) || running.contains(owner));
-        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers, isTakeover));
+        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers, isTakeover, !ownership.hasBeenWarm()));
     }
 
     private Set<Integer> listShards(Set<Integer> slots) {
