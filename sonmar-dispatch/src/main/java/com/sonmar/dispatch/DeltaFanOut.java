@@ -87,7 +87,8 @@ final class DeltaFanOut implements AutoCloseable {
         if (!canCallGroup(request)) {
             return CacheResult.of(CacheOutcome.COLD);
         }
-        Map<Member, List<Integer>> shardsByOwner = allowsReplicas(request) ? assignToReadyHolders(request.shards()) : assignShards(request.shards());
+        Map<Member, List<Integer>> shardsByOwner =
+                allowsReplicas(request) ? assignToReadyHolders(request.shards()) : assignShards(request.shards());
         if (allowsReplicas(request) && hedgeBudget.recordCalls(shardsByOwner.size() - 1)) {
             outputsUntilMedian.set(Math.ceilDiv(shardsByOwner.size(), 2));
         }
@@ -216,8 +217,7 @@ final class DeltaFanOut implements AutoCloseable {
     }
 
     /** What a replica cannot answer goes to the owner, and the shards of a failed owner go to its substitutes. */
-    private CacheResult finishRemotePart(
-            Member worker, CacheRequest.Delta part, WorkerClient.CacheCall call) {
+    private CacheResult finishRemotePart(Member worker, CacheRequest.Delta part, WorkerClient.CacheCall call) {
         boolean isOwner = assignShards(part.shards()).keySet().equals(Set.of(worker));
         Attempt firstAttempt = Attempt.FIRST;
         try {

@@ -44,8 +44,12 @@ public final class PartitionClient implements PartitionPeers {
         WorkerAssignment assignment = directory.getAssignment();
         return assignment.getPlannedWorkers().stream()
                 .filter(peer -> assignment.findGroup(peer) != assignment.findGroup(self))
-                .<Function<Request, Reply>>map(peer -> request -> assignment.findGroup(peer).listPlannedSlots(peer)
-                        .containsAll(Lists.transform(request.shards(), ServingGroup::getSlot)) ? callPeer(peer, request) : Reply.NONE)
+                .<Function<Request, Reply>>map(peer -> request -> assignment
+                                .findGroup(peer)
+                                .listPlannedSlots(peer)
+                                .containsAll(Lists.transform(request.shards(), ServingGroup::getSlot))
+                        ? callPeer(peer, request)
+                        : Reply.NONE)
                 .toList();
     }
 

@@ -75,11 +75,11 @@ public final class ServingGroup {
                         .toList())
                 .toList();
         shardOwners = IntStream.range(0, MAX_SIZE)
-                .mapToObj(slot -> findHolder(slot, isInGroup) instanceof Member holder ? holder : plannedOwners.get(slot))
+                .mapToObj(
+                        slot -> findHolder(slot, isInGroup) instanceof Member holder ? holder : plannedOwners.get(slot))
                 .toList();
-        List<Member> viewHolders = reporters.stream()
-                .filter(isInGroup.and(this::hasViews))
-                .toList();
+        List<Member> viewHolders =
+                reporters.stream().filter(isInGroup.and(this::hasViews)).toList();
         viewOwners = viewHolders.isEmpty() ? plannedMembers : viewHolders;
         members = Stream.concat(viewOwners.stream(), shardOwners.stream())
                 .distinct()
@@ -234,5 +234,4 @@ public final class ServingGroup {
     private WorkerStatus getStatus(Member worker) {
         return requireNonNull(reports.get(worker)).status();
     }
-
 }

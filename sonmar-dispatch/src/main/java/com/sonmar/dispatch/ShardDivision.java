@@ -29,7 +29,8 @@ record ShardDivision(List<String> homeOwnerNames, int logShardCount) {
         return new ShardDivision(
                 reportedDivisions.stream()
                         .filter(division -> division.containsAll(names) && !names.containsAll(division))
-                        .max(Comparator.comparingInt(division -> Set.copyOf(division).size()))
+                        .max(Comparator.comparingInt(
+                                division -> Set.copyOf(division).size()))
                         .orElseGet(() -> assignShards(members, groupCount, logShardCount)),
                 logShardCount);
     }
@@ -71,7 +72,8 @@ record ShardDivision(List<String> homeOwnerNames, int logShardCount) {
                 .toList();
         Map<Integer, Member> owners = new TreeMap<>();
         // A table with few buckets, or a cluster with few shards, uses only the first ones.
-        for (int shardCount : ImmutableSortedSet.of(2, 4, 8, ServingGroup.MAX_SIZE, Math.min(logShardCount, ServingGroup.MAX_SIZE))) {
+        for (int shardCount :
+                ImmutableSortedSet.of(2, 4, 8, ServingGroup.MAX_SIZE, Math.min(logShardCount, ServingGroup.MAX_SIZE))) {
             for (int maxCount = shardCount / group.size(); owners.size() < shardCount; maxCount++) {
                 for (Choice choice : choices) {
                     if (choice.shard < shardCount && Collections.frequency(owners.values(), choice.worker) < maxCount) {

@@ -53,9 +53,8 @@ public final class WorkerAssignment {
         this.reports = reports;
         groupCount = settings.get(DispatchSettings.GROUP_COUNT);
         planGroups(workers, settings)
-                .forEach((number, members) -> groupsByNumber.put(
-                        number,
-                        new ServingGroup(members, reports, groupCount, shardCount)));
+                .forEach((number, members) ->
+                        groupsByNumber.put(number, new ServingGroup(members, reports, groupCount, shardCount)));
         plannedWorkers = listPlannedWorkers(workers, settings);
         servingWorkers = getGroups().stream()
                 .flatMap(group -> group.getMembers().stream())

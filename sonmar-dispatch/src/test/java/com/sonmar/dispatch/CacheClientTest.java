@@ -155,7 +155,8 @@ class CacheClientTest implements RpcClient {
                                 IntStream.range(0, ServingGroup.MAX_SIZE)
                                         .boxed()
                                         .toList(),
-                                true, List.of())
+                                true,
+                                List.of())
                         : true);
     }
 

@@ -157,8 +157,10 @@ class DeltaFanOutTest implements RpcClient {
         if (method.equals(WorkerProtocol.GET_STATUS)) {
             return CompletableFuture.completedFuture(new WorkerStatus(
                     address.port(),
-                    new ServingGroup(WORKERS, Map.of(), 1, ServingGroup.MAX_SIZE).listPlannedSlots(WORKERS.get(address.port() - 1)),
-                    true, List.of()));
+                    new ServingGroup(WORKERS, Map.of(), 1, ServingGroup.MAX_SIZE)
+                            .listPlannedSlots(WORKERS.get(address.port() - 1)),
+                    true,
+                    List.of()));
         }
         cancelCount.addAndGet(method.equals(WorkerProtocol.CANCEL) ? 1 : 0);
         return new CompletableFuture<>();

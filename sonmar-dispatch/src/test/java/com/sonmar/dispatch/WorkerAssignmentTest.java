@@ -116,15 +116,21 @@ class WorkerAssignmentTest {
         List<Member> workers = createNumberedWorkers(12);
         for (Member lost : workers) {
             Map<Member, WorkerStatuses.Report> reports = createReports(workers, shardCount, DEFAULTS);
-            ServingGroup before = new WorkerAssignment(workers, reports, _ -> true, shardCount, DEFAULTS).findGroup(lost);
+            ServingGroup before =
+                    new WorkerAssignment(workers, reports, _ -> true, shardCount, DEFAULTS).findGroup(lost);
             Map<Member, WorkerStatuses.Report> remaining = Maps.filterKeys(reports, worker -> worker != lost);
             ServingGroup after = new WorkerAssignment(
-                            workers.stream().filter(remaining::containsKey).toList(), remaining, _ -> true, shardCount, DEFAULTS)
+                            workers.stream().filter(remaining::containsKey).toList(),
+                            remaining,
+                            _ -> true,
+                            shardCount,
+                            DEFAULTS)
                     .findGroup(lost);
             ServingGroup returned =
                     new WorkerAssignment(workers, remaining, _ -> true, shardCount, DEFAULTS).findGroup(lost);
-            List<Member> owners =
-                    IntStream.range(0, shardCount).mapToObj(after::getShardOwner).toList();
+            List<Member> owners = IntStream.range(0, shardCount)
+                    .mapToObj(after::getShardOwner)
+                    .toList();
             for (int shard = 0; shard < shardCount; shard++) {
                 if (before.getShardOwner(shard) == lost) {
                     assertThat(after.getTakeoverDelay(shard)).isEqualTo(ServingGroup.RESTART_TIMEOUT);
@@ -155,8 +161,9 @@ class WorkerAssignmentTest {
                 ServingGroup.MAX_SIZE,
                 DEFAULTS);
         for (int key = 0; key < 1000; key++) {
-            List<Member> stateHolders =
-                    before.listViewOwners(key, _ -> true, 0).stream().filter(isAvailable).toList();
+            List<Member> stateHolders = before.listViewOwners(key, _ -> true, 0).stream()
+                    .filter(isAvailable)
+                    .toList();
             assertThat(after.listViewOwners(key, isAvailable, 0).subList(0, stateHolders.size()))
                     .isEqualTo(stateHolders);
         }
@@ -198,7 +205,8 @@ class WorkerAssignmentTest {
                 .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
             assertThat(cold.findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
-            assertThat(cold.findGroup(returned).findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
+            assertThat(cold.findGroup(returned).findShardOwner(shard, _ -> true))
+                    .isNotEqualTo(returned);
         }
     }
 
@@ -211,8 +219,7 @@ class WorkerAssignmentTest {
         WorkerAssignment warm = new WorkerAssignment(workers, reports, _ -> true, ServingGroup.MAX_SIZE, DEFAULTS);
         long finalViewCount = countViews(createWarmAssignment(workers, DEFAULTS), returned, 0);
         long rampNanos = ServingGroup.RAMP_PERIOD.toNanos();
-        assertThat(countViews(warm, returned, rampNanos / 2))
-                .isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
+        assertThat(countViews(warm, returned, rampNanos / 2)).isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
         assertThat(countViews(warm, returned, rampNanos)).isEqualTo(finalViewCount);
     }
 
@@ -226,7 +233,8 @@ class WorkerAssignmentTest {
                 worker -> !worker.equals(paused),
                 ServingGroup.MAX_SIZE,
                 DEFAULTS);
-        assertThat(countViews(assignment, assignment.findGroup(paused).getMembers(), 0)).isZero();
+        assertThat(countViews(assignment, assignment.findGroup(paused).getMembers(), 0))
+                .isZero();
         for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
             assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(paused);
         }
@@ -294,13 +302,17 @@ class WorkerAssignmentTest {
         return createReports(workers, ServingGroup.MAX_SIZE, settings);
     }
 
-    private static Map<Member, WorkerStatuses.Report> createReports(List<Member> workers, int shardCount, Settings settings) {
+    private static Map<Member, WorkerStatuses.Report> createReports(
+            List<Member> workers, int shardCount, Settings settings) {
         WorkerAssignment planned = new WorkerAssignment(workers, Map.of(), _ -> true, shardCount, settings);
         return new HashMap<>(Maps.toMap(
                 workers,
                 worker -> new WorkerStatuses.Report(
                         new WorkerStatus(
-                                worker.incarnation(), planned.findGroup(worker).listPlannedSlots(worker), true, planned.findGroup(worker).getHomeOwnerNames()),
+                                worker.incarnation(),
+                                planned.findGroup(worker).listPlannedSlots(worker),
+                                true,
+                                planned.findGroup(worker).getHomeOwnerNames()),
                         -ServingGroup.RAMP_PERIOD.toNanos())));
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.incremental;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.error.SonmarException;
@@ -38,10 +39,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +85,7 @@ public final class FragmentCache implements AutoCloseable {
     private final SmallTables smallTables;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final TableSnapshots snapshots;
+    private final AtomicReference<@Nullable Thread> restoreThread = new AtomicReference<>();
     private volatile CompletableFuture<Boolean> restoreEnd = CompletableFuture.completedFuture(true);
     private volatile CompletableFuture<?> reloadEnd = CompletableFuture.completedFuture(true);
     private volatile long stateBytes;
@@ -192,14 +197,22 @@ public final class FragmentCache implements AutoCloseable {
         return recovery;
     }
 
-    /** Returns once the saved views that {@code isOwned} accepts can be refreshed, or at the timeout. Their rows load in the background. */
+    /**
+     * Returns once the saved views that {@code isOwned} accepts can be refreshed, or at the timeout. Their rows load in the background.
+     * The owners change while workers start, so it cancels the previous call, and omits the {@code shards} that are no longer owned.
+     */
     public void restoreViews(ViewRecovery recovery, Set<Integer> shards, IntPredicate isOwned) {
         threads.execute(() -> {
+            if (restoreThread.getAndSet(Thread.currentThread()) instanceof Thread previous) {
+                previous.interrupt();
+            }
+            BooleanSupplier isCurrent = () -> Thread.currentThread().equals(restoreThread.get());
             try {
                 ViewRecovery.SavedViews saved = recovery.readViews(isOwned);
-                saved.listOldestCuts().forEach(cut -> stores.openStoresAtCut(cut, shards));
+                Set<Integer> ownedShards = Set.copyOf(Sets.intersection(shards, stores.getOwnedShards()));
+                saved.listOldestCuts().forEach(cut -> stores.openStoresAtCut(cut, ownedShards));
                 reloadEnd = CompletableFuture.allOf(saved.listRows().stream()
-                        .map(rows -> CompletableFuture.runAsync(() -> reloadRows(rows, shards), threads))
+                        .map(rows -> CompletableFuture.runAsync(() -> reloadRows(rows, ownedShards), threads))
                         .toArray(CompletableFuture<?>[]::new));
                 ViewRecovery.RestoredViews restored = saved.restoreViews();
                 skipRestore();
@@ -207,9 +220,13 @@ public final class FragmentCache implements AutoCloseable {
                 awaitReload();
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {
-                LOGGER.warn("Some saved views are not restored: {}", e.getMessage());
+                if (isCurrent.getAsBoolean()) {
+                    LOGGER.warn("Some saved views are not restored: {}", e.getMessage());
+                }
             } finally {
-                skipRestore();
+                if (isCurrent.getAsBoolean()) {
+                    skipRestore();
+                }
             }
         });
         Futures.getResult(restoreEnd);

@@ -64,7 +64,13 @@ final class ShardOwnership {
      * @param isAtPlannedOwner whether the planned owner of a slot holds it
      * @param takeoverDelays how long a slot has to be planned before it is loaded
      */
-    record Plan(boolean isRegistered, List<Member> members, List<String> homeOwnerNames, Set<Integer> slots, IntPredicate isAtPlannedOwner, IntFunction<Duration> takeoverDelays) {}
+    record Plan(
+            boolean isRegistered,
+            List<Member> members,
+            List<String> homeOwnerNames,
+            Set<Integer> slots,
+            IntPredicate isAtPlannedOwner,
+            IntFunction<Duration> takeoverDelays) {}
 
     private record Load(Set<Integer> slots, List<Member> members, Future<LoadResult> completion, long startNanos) {}
 
@@ -150,7 +156,9 @@ final class ShardOwnership {
                 .filter(slot -> {
                     long waitNanos = nowNanos - delayStartNanosBySlot.computeIfAbsent(slot, _ -> nowNanos);
                     Duration delay = plan.takeoverDelays.apply(slot);
-                    return dueSlots.contains(slot) || delay.isZero() || (!hasUrgentSlot && waitNanos >= delay.toNanos());
+                    return dueSlots.contains(slot)
+                            || delay.isZero()
+                            || (!hasUrgentSlot && waitNanos >= delay.toNanos());
                 })
                 .collect(Collectors.toSet());
     }

@@ -92,7 +92,11 @@ record WarmUp(
      *     or another group serves them faster.
      */
     ShardOwnership.LoadResult loadShards(
-            Set<Integer> shards, List<Member> plannedMembers, List<Member> peers, Predicate<Set<Member>> isTakeover, boolean isNewProcess) {
+            Set<Integer> shards,
+            List<Member> plannedMembers,
+            List<Member> peers,
+            Predicate<Set<Member>> isTakeover,
+            boolean isNewProcess) {
         long startNanos = System.nanoTime();
 
         Map<Member, WorkingSet> workingSets =

@@ -265,7 +265,8 @@ public final class WorkerNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return (context.self().role() != Role.WORKER || ownership.hasEndedWarmUp(System.nanoTime())) && !isolation.isIsolated();
+        return (context.self().role() != Role.WORKER || ownership.hasEndedWarmUp(System.nanoTime()))
+                && !isolation.isIsolated();
     }
 
     /** The worker serves its shards and views until their new owners are warm. */
@@ -437,9 +438,10 @@ public final class WorkerNode implements RoleService {
                 new ShardOwnership.Plan(
                         assignment.isRegistered(context.self()),
                         group.getPlannedMembers(),
- group.getHomeOwnerNames(),
+                        group.getHomeOwnerNames(),
                         Set.copyOf(group.listPlannedSlots(context.self())),
-                        group::isAtPlannedOwner, group::getTakeoverDelay),
+                        group::isAtPlannedOwner,
+                        group::getTakeoverDelay),
                 System.nanoTime());
     }
 
@@ -456,7 +458,8 @@ public final class WorkerNode implements RoleService {
         ServingGroup group = workers.getAssignment().findGroup(context.self());
         Predicate<Set<Member>> isTakeover = running -> ownership.hasBeenWarm()
                 && !group.isHeldBy(owner -> owner.equals(context.self()) || running.contains(owner));
-        return threads.submit(() -> warmUp.loadShards(listShards(slots), plannedMembers, peers, isTakeover, !ownership.hasBeenWarm()));
+        return threads.submit(() ->
+                warmUp.loadShards(listShards(slots), plannedMembers, peers, isTakeover, !ownership.hasBeenWarm()));
     }
 
     private Set<Integer> listShards(Set<Integer> slots) {

@@ -161,6 +161,7 @@ class ShardOwnershipTest {
     }
 
     private static ShardOwnership.Plan createPlan(Set<Integer> slots, boolean areOtherOwnersWarm) {
-        return new ShardOwnership.Plan(true, List.of(SELF), List.of(), slots, _ -> areOtherOwnersWarm, _ -> Duration.ZERO);
+        return new ShardOwnership.Plan(
+                true, List.of(SELF), List.of(), slots, _ -> areOtherOwnersWarm, _ -> Duration.ZERO);
     }
 }

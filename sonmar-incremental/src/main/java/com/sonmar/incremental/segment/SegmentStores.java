@@ -180,6 +180,10 @@ public final class SegmentStores implements AutoCloseable {
         }
     }
 
+    public Set<Integer> getOwnedShards() {
+        return ownedShards;
+    }
+
     /** Returns the position from which the stores read a table's tail in {@code shard}; {@link Long#MAX_VALUE} if none does. */
     public long findRequiredTailStart(long tableId, int shard) {
         return stores.values().stream()
