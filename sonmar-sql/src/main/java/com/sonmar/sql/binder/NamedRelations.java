@@ -318,7 +318,7 @@ final class NamedRelations {
     private void checkStorableLiteral(TableReference reference) {
         if (viewDepth > 0
                 && reference.schema() == null
-                && !tables.resolveNewName(reference.toRelationName()).equals(reference.name())) {
+                && !resolveName(reference).equals(reference.name())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "the regclass literal \"%s\" of a view, policy or default names no table or view, so it needs its schema",
                     reference.name());
