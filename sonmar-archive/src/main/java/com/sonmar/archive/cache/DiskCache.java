@@ -7,6 +7,7 @@ import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.DiskOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -137,8 +138,11 @@ final class DiskCache<K> implements AutoCloseable {
             return unwritten;
         }
         byte[] bytes = new byte[entry.length];
-        Future<Boolean> isIntact = readers.submit(() -> transferBytes(entry, bytes, file::read)
-                && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum);
+        Future<Boolean> isIntact = readers.submit(() -> {
+            try (var _ = DiskOperations.PROCESS.startOperation()) {
+                return transferBytes(entry, bytes, file::read) && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum;
+            }
+        });
         if (Futures.getResult(isIntact) && entry.equals(findEntry(key))) {
             return bytes;
         }

@@ -84,7 +84,7 @@ final class SpillExtent {
         for (int page = firstPage; page < endPage; page++) {
             checksums[page] = computeChecksum(bytes, firstPage, page);
         }
-        try {
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
             synchronized (file) {
                 file.seek(fileOffset + (long) firstPage * PAGE_BYTES);
                 file.write(bytes, 0, countBytes(firstPage, endPage));
@@ -106,7 +106,7 @@ final class SpillExtent {
             Arrays.fill(bytes, (byte) 0);
             return;
         }
-        try {
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
             synchronized (file) {
                 if (isReleased) {
                     throw toReadFailure(new IOException("the range was dropped"));

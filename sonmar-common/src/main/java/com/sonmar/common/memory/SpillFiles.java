@@ -100,7 +100,7 @@ final class SpillFiles {
     @Nullable
     SpillExtent tryWriteDroppable(byte[] bytes, int byteCount) {
         try {
-            if (Files.createDirectories(directory).toFile().getUsableSpace() < MIN_FREE_BYTES) {
+            if (readFreeBytes() < MIN_FREE_BYTES) {
                 return null;
             }
             Range<Long> range = takeRange(byteCount);
@@ -132,7 +132,7 @@ final class SpillFiles {
     }
 
     boolean isDiskSuspect() {
-        return isDiskSuspect.get();
+        return isDiskSuspect.get() || DiskOperations.PROCESS.isStalled();
     }
 
     /** See {@link SpillableMemory#probeDisk}. */
@@ -146,7 +146,7 @@ final class SpillFiles {
             }
             isDiskSuspect.set(false);
         }
-        return true;
+        return !DiskOperations.PROCESS.isStalled();
     }
 
     long getLimitBytes() {
@@ -213,11 +213,19 @@ final class SpillFiles {
                 cause);
     }
 
+    private long readFreeBytes() throws IOException {
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
+            return Files.createDirectories(directory).toFile().getUsableSpace();
+        }
+    }
+
     private RandomAccessFile createUnnamedFile() throws IOException {
+try (var _ = DiskOperations.PROCESS.startOperation()) {
         Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
         RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
         Files.delete(path);
         return file;
+}
     }
 
     private void addFile(RandomAccessFile file, long byteCount) {
@@ -236,7 +244,7 @@ final class SpillFiles {
             freeRanges.removeRange(target.range);
             filesByAddress.remove(target.range.lowerEndpoint());
             capacityBytes -= FreeRanges.getSize(target.range);
-            try {
+try (var _ = DiskOperations.PROCESS.startOperation()) {
                 synchronized (target.file) {
                     target.file.close();
                 }

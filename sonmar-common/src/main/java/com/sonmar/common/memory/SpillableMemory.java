@@ -128,12 +128,12 @@ public final class SpillableMemory {
         files.checkShare(owner);
     }
 
-    /** Returns false if a read or write of a spill file has failed, and the disk fails a test now too. It may block. */
+    /** Returns false if a read or write of a spill file hangs, or if one has failed and the disk fails a test now too. It may block. */
     public boolean probeDisk() {
         return files.probeDisk();
     }
 
-    /** Returns whether a read or write of a spill file has failed since the last successful {@link #probeDisk}. */
+    /** Returns whether a read or write of a spill file hangs, or has failed since the last successful {@link #probeDisk}. */
     public boolean isDiskSuspect() {
         return files.isDiskSuspect();
     }

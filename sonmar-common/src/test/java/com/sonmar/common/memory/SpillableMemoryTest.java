@@ -12,6 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Duration;
+import java.io.RandomAccessFile;
+import java.util.concurrent.CompletableFuture;
+import static org.awaitility.Awaitility.await;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -161,6 +165,30 @@ class SpillableMemoryTest {
         assertThat(List.of(bytesLossCount.get(), longsLossCount.get())).containsExactly(1, 0);
         assertThatThrownBy(() -> longs.getLong(0)).isInstanceOf(LocalDiskException.class);
         assertThat(List.of(bytesLossCount.get(), longsLossCount.get())).containsExactly(1, 1);
+    }
+
+    @Test
+    void diskFailsItsProbeWhileAWriteHangs() throws IOException {
+        SpillFiles files = new SpillFiles(directory, Long.MAX_VALUE, () -> {});
+        CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+        try (RandomAccessFile hanging = new RandomAccessFile(directory.resolve("hanging").toFile(), "rw") {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                resumption.join();
+            }
+        }) {
+            CompletableFuture<?> write = CompletableFuture.runAsync(
+                    () -> new SpillExtent(hanging, 0, 1, files, null, () -> {}).writePages(0, 1, new byte[1]), Thread::startVirtualThread);
+            try {
+                await().atMost(Duration.ofMinutes(1)).until(files::isDiskSuspect);
+                assertThat(files.probeDisk()).isFalse();
+            } finally {
+                resumption.complete(true);
+            }
+            write.join();
+        }
+
+        assertThat(files.probeDisk()).isTrue();
     }
 
     @Test

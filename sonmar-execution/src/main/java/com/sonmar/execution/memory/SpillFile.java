@@ -7,6 +7,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.DiskOperations;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.function.LongConsumer;
@@ -28,8 +29,8 @@ final class SpillFile implements AutoCloseable {
     SpillFile(SpillSpace space, LongConsumer sizeListener) {
         this.space = space;
         this.sizeListener = sizeListener;
-        try {
-            file = space.openFile();
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
+ file = space.openFile();
         } catch (IOException e) {
             throw toException(e);
         }
@@ -45,7 +46,7 @@ final class SpillFile implements AutoCloseable {
         space.reserveBytes(content.length);
         Extent extent = new Extent(sizeInBytes, content.length, Checksums.computeCrc32c(content, 0, content.length));
         sizeInBytes += content.length;
-        try {
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
             file.seek(extent.offset());
             file.write(content);
             return extent;
@@ -61,7 +62,7 @@ final class SpillFile implements AutoCloseable {
     synchronized byte[] readBytes(Extent extent) {
         checkOpen();
         byte[] bytes = new byte[extent.length()];
-        try {
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
             file.seek(extent.offset());
             file.readFully(bytes);
             if (Checksums.computeCrc32c(bytes, 0, bytes.length) != extent.checksum()) {
@@ -78,8 +79,8 @@ final class SpillFile implements AutoCloseable {
         isClosed = true;
         space.releaseBytes(sizeInBytes);
         sizeInBytes = 0;
-        try {
-            file.close();
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
+ file.close();
         } catch (IOException e) {
             throw toException(e);
         }
