@@ -140,7 +140,8 @@ final class DiskCache<K> implements AutoCloseable {
         byte[] bytes = new byte[entry.length];
         Future<Boolean> isIntact = readers.submit(() -> {
             try (var _ = DiskOperations.PROCESS.startOperation()) {
-                return transferBytes(entry, bytes, file::read) && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum;
+                return transferBytes(entry, bytes, file::read)
+                        && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum;
             }
         });
         if (Futures.getResult(isIntact) && entry.equals(findEntry(key))) {

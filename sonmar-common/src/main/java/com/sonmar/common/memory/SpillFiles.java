@@ -220,12 +220,12 @@ final class SpillFiles {
     }
 
     private RandomAccessFile createUnnamedFile() throws IOException {
-try (var _ = DiskOperations.PROCESS.startOperation()) {
-        Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
-        RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
-        Files.delete(path);
-        return file;
-}
+        try (var _ = DiskOperations.PROCESS.startOperation()) {
+            Path path = Files.createTempFile(Files.createDirectories(directory), "spill", null);
+            RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
+            Files.delete(path);
+            return file;
+        }
     }
 
     private void addFile(RandomAccessFile file, long byteCount) {
@@ -244,7 +244,7 @@ try (var _ = DiskOperations.PROCESS.startOperation()) {
             freeRanges.removeRange(target.range);
             filesByAddress.remove(target.range.lowerEndpoint());
             capacityBytes -= FreeRanges.getSize(target.range);
-try (var _ = DiskOperations.PROCESS.startOperation()) {
+            try (var _ = DiskOperations.PROCESS.startOperation()) {
                 synchronized (target.file) {
                     target.file.close();
                 }

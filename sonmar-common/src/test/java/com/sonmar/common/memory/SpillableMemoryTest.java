@@ -2,21 +2,21 @@ package com.sonmar.common.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.memory.SpillableBytes.Placement;
 import com.sonmar.testsupport.SpillFileFaults;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Duration;
-import java.io.RandomAccessFile;
-import java.util.concurrent.CompletableFuture;
-import static org.awaitility.Awaitility.await;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -171,14 +171,16 @@ class SpillableMemoryTest {
     void diskFailsItsProbeWhileAWriteHangs() throws IOException {
         SpillFiles files = new SpillFiles(directory, Long.MAX_VALUE, () -> {});
         CompletableFuture<Boolean> resumption = new CompletableFuture<>();
-        try (RandomAccessFile hanging = new RandomAccessFile(directory.resolve("hanging").toFile(), "rw") {
-            @Override
-            public void write(byte[] bytes, int offset, int length) {
-                resumption.join();
-            }
-        }) {
+        try (RandomAccessFile hanging =
+                new RandomAccessFile(directory.resolve("hanging").toFile(), "rw") {
+                    @Override
+                    public void write(byte[] bytes, int offset, int length) {
+                        resumption.join();
+                    }
+                }) {
             CompletableFuture<?> write = CompletableFuture.runAsync(
-                    () -> new SpillExtent(hanging, 0, 1, files, null, () -> {}).writePages(0, 1, new byte[1]), Thread::startVirtualThread);
+                    () -> new SpillExtent(hanging, 0, 1, files, null, () -> {}).writePages(0, 1, new byte[1]),
+                    Thread::startVirtualThread);
             try {
                 await().atMost(Duration.ofMinutes(1)).until(files::isDiskSuspect);
                 assertThat(files.probeDisk()).isFalse();

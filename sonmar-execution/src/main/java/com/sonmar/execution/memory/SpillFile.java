@@ -30,7 +30,7 @@ final class SpillFile implements AutoCloseable {
         this.space = space;
         this.sizeListener = sizeListener;
         try (var _ = DiskOperations.PROCESS.startOperation()) {
- file = space.openFile();
+            file = space.openFile();
         } catch (IOException e) {
             throw toException(e);
         }
@@ -80,7 +80,7 @@ final class SpillFile implements AutoCloseable {
         space.releaseBytes(sizeInBytes);
         sizeInBytes = 0;
         try (var _ = DiskOperations.PROCESS.startOperation()) {
- file.close();
+            file.close();
         } catch (IOException e) {
             throw toException(e);
         }

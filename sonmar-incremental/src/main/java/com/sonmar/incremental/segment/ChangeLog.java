@@ -73,7 +73,7 @@ final class ChangeLog {
         sets = List.of(ChangeSet.create(new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE));
         appends = new ChangeReads(
                 this::getEnd,
-                window -> reader.readSet(source.getCut(), window, List.of(), TimeRanges.NONE),
+                window -> SnapshotReads.runRead(source, cut -> reader.readSet(cut, window, List.of(), TimeRanges.NONE)),
                 this::appendSet);
     }
 

@@ -12,6 +12,7 @@ import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.incremental.request.Medium;
+import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
@@ -42,7 +43,17 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
     /** @param shard that of every row, or {@link ArchiveFile#ANY_SHARD} */
     private record ShardRun(RowRun rows, int shard) {}
 
+    /** Reads through the store's current snapshot. The partitions are at the cut's positions, or at that snapshot's if they are later. */
     List<Partition> readPartitions() {
+        return SnapshotReads.runRead(source, snapshot -> {
+            Positions coverage = source.getContext().snapshots().loadCoverage(snapshot.entry());
+            return new RangeReader(
+                            source, snapshot.withPositions(cut.positions().max(coverage)), times, columns, medium)
+                    .readAtCut();
+        });
+    }
+
+    private List<Partition> readAtCut() {
         List<Partition> partitions = IntStream.range(0, times.getRangeCount())
                 .mapToObj(range -> new Partition(
                         times.getStart(range),

@@ -1,5 +1,7 @@
 package com.sonmar.union.tail;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
@@ -14,6 +16,7 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -41,6 +44,11 @@ public final class ShardTail {
 
     private final AtomicBoolean hasLostBytes = new AtomicBoolean();
     private final AtomicLong requestedEndPosition = new AtomicLong();
+    private final AtomicInteger readerCount = new AtomicInteger();
+
+    /** The start position of each running {@link #readView}. */
+    private final Multiset<Long> awaitedStartPositions = ConcurrentHashMultiset.create();
+
     private volatile TailView published;
     private volatile long openBytes;
     private volatile boolean isSealRequested;
@@ -88,8 +96,38 @@ public final class ShardTail {
         return writer != null && !hasLostBytes.get();
     }
 
+    /** Returns the committed {@code range}, or null if its start was trimmed before this call. No trim passes that start meanwhile. */
+    @Nullable
+    TailView readView(LogRange range) {
+        TailView view = published;
+        if (view.getEndPosition() < range.end()) {
+            awaitedStartPositions.add(range.start());
+            try {
+                readUpTo(range.end());
+                view = published;
+            } finally {
+                awaitedStartPositions.remove(range.start());
+            }
+        }
+        return view.contains(range) ? view.narrow(range) : null;
+    }
+
+    /** Returns whether a caller is reading the log, or waits for that. */
+    boolean isReading() {
+        return readerCount.get() > 0;
+    }
+
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
+        readerCount.incrementAndGet();
+        try {
+            runReads(endPosition);
+        } finally {
+            readerCount.decrementAndGet();
+        }
+    }
+
+    private void runReads(long endPosition) {
         while (published.getEndPosition() < endPosition) {
             requestedEndPosition.accumulateAndGet(endPosition, Math::max);
             Runnable read = () -> runLocked(lockedWriter -> reader.readRange(
@@ -127,10 +165,11 @@ public final class ShardTail {
         readUpTo(Futures.getResult(log.runCutRound()).positions().get(shard));
     }
 
-    /** Frees the changes before {@code position}. */
+    /** Frees the changes before {@code position}, apart from those that a running {@link #readView} will return. */
     public void trim(long position) {
         runLocked(lockedWriter -> {
-            long start = Math.min(position, published.getEndPosition());
+            long start = awaitedStartPositions.elementSet().stream()
+                    .reduce(Math.min(position, published.getEndPosition()), Math::min);
             if (start > published.getStartPosition()) {
                 lockedWriter.dropChunksBefore(start);
                 publish(lockedWriter, start, published.getEndPosition());

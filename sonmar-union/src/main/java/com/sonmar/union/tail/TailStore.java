@@ -76,12 +76,8 @@ public final class TailStore {
     public TailView getView(TableEntry table, LogRange range) {
         lastQueryNanosByTable.put(table.definition().id(), System.nanoTime());
         while (true) {
-            ShardTail tail = getTail(table, range.shard(), range.start());
-            tail.readUpTo(range.end());
-            TailView view = tail.getView();
-            // Otherwise the tail was trimmed meanwhile.
-            if (view.contains(range)) {
-                return view.narrow(range);
+            if (getTail(table, range.shard(), range.start()).readView(range) instanceof TailView view) {
+                return view;
             }
         }
     }
@@ -103,19 +99,25 @@ public final class TailStore {
      */
     public List<TailView> getViews(TableEntry table, List<LogRange> ranges) {
         long startNanos = System.nanoTime();
+        TailView[] views = new TailView[ranges.size()];
         try (TaskGroup reads = new TaskGroup(ranges.size())) {
-            for (LogRange range : ranges) {
+            for (int index = 0; index < views.length; index++) {
+                LogRange range = ranges.get(index);
+                int viewIndex = index;
+                Runnable read = () -> views[viewIndex] = getView(table, range);
                 ShardTail tail = getTail(table, range.shard(), range.start());
                 long unreadCount = range.end() - tail.getView().getEndPosition();
-                if (unreadCount <= MAX_INLINE_ENTRY_COUNT && System.nanoTime() - startNanos < MAX_INLINE_NANOS) {
-                    tail.readUpTo(range.end());
-                } else if (unreadCount > 0) {
-                    reads.submit(() -> tail.readUpTo(range.end()));
+                if (unreadCount <= 0
+                        || (unreadCount <= MAX_INLINE_ENTRY_COUNT
+                                && System.nanoTime() - startNanos < MAX_INLINE_NANOS)) {
+                    read.run();
+                } else {
+                    reads.submit(read);
                 }
             }
             reads.awaitCompletion();
         }
-        return ranges.stream().map(range -> getView(table, range)).toList();
+        return List.of(views);
     }
 
     /** Returns a tail that starts at or before {@code startPosition}, which is the coverage of {@code table}, and has reached it. */
@@ -151,13 +153,14 @@ public final class TailStore {
         return lastQueryNanosByTable.containsKey(tableId);
     }
 
-    /** Drops the tails that nobody has asked for within {@code idleTimeout}, and counts the heap of the others. Open views stay readable. */
+    /** Drops the tails that nobody has asked for or read within {@code idleTimeout}, and counts the heap of the others. Open views stay readable. */
     public void evictIdleTails(Duration idleTimeout) {
         long now = System.nanoTime();
         lastQueryNanosByTable.values().removeIf(queryNanos -> now - queryNanos >= idleTimeout.toNanos());
         oldestScanStarts.keySet().removeIf(key -> !isQueried(key.tableId));
         for (Key key : entriesByKey.keySet()) {
             entriesByKey.computeIfPresent(key, (_, entries) -> {
+                entries.stream().filter(entry -> entry.tail.isReading()).forEach(entry -> entry.lastUseNanos = now);
                 List<Entry> retained = entries.stream()
                         .filter(entry -> entry.tail.isUsable() && now - entry.lastUseNanos < idleTimeout.toNanos())
                         .toList();

@@ -7,6 +7,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
@@ -24,9 +25,11 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +49,7 @@ class TailStoreTest {
     private long firstReadablePosition = 2;
     private int readEntryCount;
     private TailStore tails;
+    private LongConsumer readListener = _ -> {};
 
     private final class CountingLog implements LogReader {
         @Override
@@ -63,7 +67,9 @@ class TailStoreTest {
             if (request.fromPosition() < firstReadablePosition) {
                 throw SqlState.IO_ERROR.toException("position %d is unreadable", request.fromPosition());
             }
-            CompletableFuture<ReadResult> result = log.read(request);
+            readListener.accept(request.fromPosition());
+            CompletableFuture<ReadResult> result = log.read(
+                    new ReadRequest(request.shard(), request.fromPosition(), request.tableId(), 1, request.maxWait()));
             readEntryCount += result.join().entries().size();
             return result;
         }
@@ -89,6 +95,34 @@ class TailStoreTest {
         assertThat(tails.getView(NEWER, new LogRange(0, 2, 4)).getRange()).isEqualTo(new LogRange(0, 2, 4));
         assertThat(tails.getView(OLDER, new LogRange(0, 0, 4)).getRange()).isEqualTo(new LogRange(0, 0, 4));
         assertThat(readEntryCount).isEqualTo(4);
+    }
+
+    @Test
+    void tailIsNotIdleDuringALongRead() {
+        firstReadablePosition = 0;
+        readListener = _ -> {
+            Futures.sleep(Duration.ofMillis(2));
+            tails.evictIdleTails(Duration.ofMillis(1));
+        };
+
+        tails.getViews(OLDER, List.of(new LogRange(0, 0, 4)));
+
+        assertThat(tails.getView(NEWER, new LogRange(0, 2, 4)).getRange()).isEqualTo(new LogRange(0, 2, 4));
+        assertThat(readEntryCount).isEqualTo(4);
+    }
+
+    @Test
+    void trimKeepsTheRangeOfARunningRead() {
+        firstReadablePosition = 0;
+        ShardTail tail = tails.getTail(OLDER, 0, 0);
+        readListener = position -> {
+            tail.trim(2);
+            firstReadablePosition = position;
+        };
+
+        assertThat(tails.getView(OLDER, new LogRange(0, 0, 4)).getRange()).isEqualTo(new LogRange(0, 0, 4));
+        tail.trim(2);
+        assertThat(tail.getView().getRange()).isEqualTo(new LogRange(0, 2, 4));
     }
 
     @Test
