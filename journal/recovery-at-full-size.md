@@ -105,4 +105,4 @@ Those with three shards spent 0.6 cores on the pages of the keyed tail's hash ta
 That is the probable cause. We did not find out why it outlasts the tail; the index may never return to memory.
 
 The catch-up archived about 3.7M events and 1.1M changes a second in its 289 s, which is 1.6 times the ingest rate, or 2.1 by the other count. The two hosts lost 11 and 18% of their time.
-The generators counted 96,896 failures in all. The totals were answered, but the model had not yet checked this run's answers when this was written.
+The generators counted 96,896 failures in all. Seven of the eight ended their checks: 266 answers, with the totals, and none wrong.

@@ -143,3 +143,16 @@ The standard workload ran at cc3f1e8f, which has about half of the changes, on a
 
 The standard runs checked 92 answers, and the last two varied runs of bb2ec334 31; none was wrong. A limit of 400 s ended the other four varied runs during their checks.
 [The varied workload's first executions](varied-panels.md) still need more CPU time than the machine has to spare, so it does not recover at this rate.
+
+Three later pairs of the standard workload, b78ac830 against release 0.4.0, had seeds 92601 to 92603. The first run of 0.4.0 was on a contended host, and ended before its check; the other 45 answers were right.
+
+| | b78ac830 | 0.4.0 |
+| --- | --- | --- |
+| p50, ms | 8.5, 8.3, 10.8 | 15.4, 11.5, 12.7 |
+| p99, ms | 57, 53, 70 | 173, 105, 123 |
+| Acknowledgement p99, ms | 33, 32, 43 | 53, 39, 51 |
+| Panels failed in the cold start | 62,293, 64,952, 80,849 | 132,935, 106,020, 104,801 |
+| Last period over 500 ms, s | 70, 65, 75 | 120, 90, 90 |
+| Workers' cores | 16.9, 16.9, 16.3 | 17.4, 17.3, 16.6 |
+| Ad hoc queries | 516, 501, 396 | 311, 447, 364 |
+| Their p99 in the last two pairs, ms | 1,853, 2,271 | 1,491, 1,585 |
