@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 
 /** The console in a browser, against a server whose replies are scripted, delayed or lost. */
 @OutsidePrograms.Required
@@ -156,6 +157,66 @@ class ConsoleTest {
 
         replies = _ -> delayedReply.join();
         browser.waitForText("#dashboard-panels", "Not current");
+    }
+
+    @Test
+    void slowPanelDelaysNoOtherRunsOnceAndCanBeRemoved() {
+        replies = sql -> sql.equals("slow") ? delayedReply.join() : ONE_ROW;
+        browser.driver().executeScript("localStorage.setItem('sonmar.panels', JSON.stringify(['slow', 'fast']))");
+        browser.clickLabel("Dashboard");
+        browser.waitForText("#dashboard-panels", "Running", "7");
+        WebElement removeButton = browser.driver().findElement(By.cssSelector("#dashboard-panels button"));
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> Collections.frequency(statements, "fast") > 2);
+        removeButton.click();
+
+        assertThat(statements).containsOnlyOnce("slow");
+        assertThat(browser.getTexts("#dashboard-panels h2")).containsExactly("fast");
+    }
+
+    @Test
+    void clusterPageNamesANodeThatHasLeft() {
+        String columns = "\"name\",\"role\"";
+        String logNode = "[\"log-1\",\"log\"]";
+        replies = _ -> formatReply(columns, "\"text\",\"text\"", logNode + ",[\"worker-1\",\"worker\"]", "fresh");
+        browser.clickLabel("Cluster");
+        browser.waitForText("#cluster-panels .card:nth-child(3) td", "worker-1");
+
+        replies = _ -> formatReply(columns, "\"text\",\"text\"", logNode, "fresh");
+
+        browser.waitForText("#cluster-panels .error", "No worker node is running", "worker-1 has left the cluster");
+    }
+
+    @Test
+    void tableListRecoversFromAnErrorAndKeepsTheEditorsText() {
+        replies = _ -> null;
+        browser.driver().navigate().refresh();
+        browser.waitForText("#table-list", "No reply");
+        replies = _ -> formatReply("\"s\",\"n\"", "\"text\",\"text\"", "[\"east\",\"totals\"]", "fresh");
+        browser.waitForText("#table-list", "east.totals");
+        browser.driver().findElement(By.id("sql")).sendKeys("draft");
+
+        browser.clickLabel("east.totals");
+
+        browser.waitForText("#answer", "The answer to SELECT * FROM \"east\".\"totals\"");
+        assertThat(browser.driver().findElement(By.id("sql")).getDomProperty("value"))
+                .isEqualTo("draft");
+    }
+
+    @Test
+    void chartHasAGapForNullAndDistinctLabels() {
+        showResult(
+                "\"t\",\"n\"",
+                "\"timestamp with time zone\",\"bigint\"",
+                "[\"2024-01-01T10:00:00Z\",1],[\"2024-01-01T22:00:00Z\",null],[\"2024-01-02T12:00:00Z\",2]");
+        assertThat(browser.getTexts("#answer polyline")).hasSize(2);
+        assertThat(browser.getTexts("#answer svg text")).contains("01-01 10:00", "01-01 22:00", "01-02 12:00");
+
+        showResult(
+                "\"store\",\"n\"",
+                "\"text\",\"bigint\"",
+                "[\"Sonmar Retail store North\",1],[\"Sonmar Retail store South\",2]");
+        assertThat(browser.getTexts("#answer svg text")).contains("…l store North", "…l store South");
     }
 
     @Test

@@ -21,7 +21,7 @@ export function createChart(result, width) {
   if (!isTime && labels.length > MAX_BAR_GROUP_COUNT) {
     return null;
   }
-  const axis = createValueAxis(series.flatMap(({points}) => [...points.values()].map(Number)), width);
+  const axis = createValueAxis(series.flatMap(({points}) => [...points.values()].filter(isPlottable).map(Number)), width);
   const marks = (isTime ? createLines : createBars)(series, labels, axis.toY, width - MARGIN.left - MARGIN.right);
   return createElement('div', {className: 'chart'},
       createSvgElement('svg', {viewBox: `0 0 ${width} ${HEIGHT}`, role: 'img', 'aria-label': 'Chart of the result'},
@@ -29,6 +29,10 @@ export function createChart(result, width) {
       isPivoted(result.types) ? createElement('p', {className: 'muted'}, `${result.columns[2]} by ${result.columns[1]}`) : null,
       createElement('div', {className: 'legend'},
           ...series.map(({name}, index) => createElement('span', {className: `series-${index}`}, name))));
+}
+
+function isPlottable(value) {
+  return Number.isFinite(Number(value));
 }
 
 function isPivoted(types) {
@@ -61,14 +65,11 @@ function extractSeries({columns, types, rows}) {
       if (points.has(label)) {
         return null;
       }
-      if (Number.isFinite(Number(value))) {
-        pointsByName.set(name, points.set(label, value));
-      }
+      pointsByName.set(name, points.set(label, value));
     }
   }
-  return pointsByName.size > 0 && pointsByName.size <= MAX_SERIES_COUNT
-      ? [...pointsByName].map(([name, points]) => ({name, points}))
-      : null;
+  const series = [...pointsByName].map(([name, points]) => ({name, points})).filter(({points}) => [...points.values()].some(isPlottable));
+  return series.length > 0 && series.length <= MAX_SERIES_COUNT ? series : null;
 }
 
 function createValueAxis(values, width) {
@@ -90,7 +91,7 @@ function createBars(series, labels, toY, plotWidth) {
   const groupWidth = plotWidth / labels.length;
   const barWidth = Math.min(56, 0.8 * groupWidth / series.length);
   const toX = label => MARGIN.left + (labels.indexOf(label) + 0.5) * groupWidth;
-  const bars = series.flatMap(({name, points}, index) => [...points].map(([label, value]) =>
+  const bars = series.flatMap(({name, points}, index) => [...points].filter(([, value]) => isPlottable(value)).map(([label, value]) =>
       createSvgElement('rect', {
         class: `series-${index}`,
         x: toX(label) + (index - series.length / 2) * barWidth,
@@ -98,8 +99,20 @@ function createBars(series, labels, toY, plotWidth) {
         width: barWidth * 0.94,
         height: Math.abs(toY(value) - toY(0)),
       }, createSvgElement('title', {}, `${label}, ${name}: ${value}`))));
-  const shortenLabel = label => label.length > MAX_LABEL_LENGTH ? `${label.slice(0, MAX_LABEL_LENGTH - 1)}…` : label;
-  return [...bars, ...createAxisLabels(labels, toX, shortenLabel)];
+  return [...bars, ...createAxisLabels(labels, toX, label => shortenText(label, labels))];
+}
+
+/** Keeps the start of a long label, or else the part from where it differs from the most similar of `labels`. */
+function shortenText(label, labels) {
+  if (label.length <= MAX_LABEL_LENGTH) {
+    return label;
+  }
+  let prefixLength = 0;
+  while (prefixLength < label.length && labels.some(other => other !== label && other.startsWith(label.slice(0, prefixLength + 1)))) {
+    prefixLength++;
+  }
+  const text = prefixLength < MAX_LABEL_LENGTH - 1 ? label : `…${label.slice(Math.min(prefixLength, label.length - MAX_LABEL_LENGTH + 1))}`;
+  return text.length > MAX_LABEL_LENGTH ? `${text.slice(0, MAX_LABEL_LENGTH - 1)}…` : text;
 }
 
 function createLines(series, labels, toY, plotWidth) {
@@ -108,13 +121,22 @@ function createLines(series, labels, toY, plotWidth) {
   const spanMillis = parseTime(sortedLabels.at(-1)) - startMillis || 1;
   const toX = label => MARGIN.left + (parseTime(label) - startMillis) / spanMillis * plotWidth;
   const lines = series.map(({name, points}, index) => {
-    const coordinates = sortedLabels.filter(label => points.has(label)).map(label => [toX(label), toY(points.get(label)), label]);
+    // A NULL ends a line.
+    const segments = [[]];
+    for (const label of sortedLabels.filter(label => points.has(label))) {
+      if (isPlottable(points.get(label))) {
+        segments.at(-1).push([toX(label), toY(points.get(label)), label]);
+      } else {
+        segments.push([]);
+      }
+    }
     return createSvgElement('g', {class: `series-${index}`},
-        createSvgElement('polyline', {points: coordinates.map(([x, y]) => `${x},${y}`).join(' ')}),
-        ...coordinates.map(([cx, cy, label]) => createSvgElement('circle', {cx, cy, r: 2},
+        ...segments.map(segment => createSvgElement('polyline', {points: segment.map(([x, y]) => `${x},${y}`).join(' ')})),
+        ...segments.flat().map(([cx, cy, label]) => createSvgElement('circle', {cx, cy, r: 2},
             createSvgElement('title', {}, `${label}, ${name}: ${points.get(label)}`))));
   });
-  const shortenLabel = label => spanMillis < DAY_MILLIS ? label.slice(11, 19) : label.slice(0, 10);
+  const hasOnePointADay = new Set(labels.map(label => label.slice(0, 10))).size === labels.length;
+  const shortenLabel = label => hasOnePointADay ? label.slice(0, 10) : spanMillis < DAY_MILLIS ? label.slice(11, 19) : label.slice(5, 16).replace('T', ' ');
   return [...lines, ...createAxisLabels(sortedLabels, toX, shortenLabel)];
 }
 

@@ -4,6 +4,10 @@ import {addPanel} from './dashboard.js';
 import {createButton, createElement, createErrorMessage, createTable} from './elements.js';
 
 const DOUBLE_PRESS_MILLIS = 500;
+const LIST_RETRY_MILLIS = 3000;
+const RELATION_QUERY = `SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+                        WHERE relkind IN ('r', 'v', 'm') AND nspname NOT IN ('information_schema', 'sonmar') AND left(nspname, 3) <> 'pg_'
+                        ORDER BY nspname <> 'public', 1, 2`;
 
 const form = document.getElementById('query-form');
 const sqlInput = document.getElementById('sql');
@@ -12,6 +16,7 @@ const runButton = document.getElementById('run');
 const answer = document.getElementById('answer');
 const notice = document.getElementById('notice');
 let lastPressMillis = -Infinity;
+let listRetryTimer;
 
 form.onsubmit = event => {
   event.preventDefault();
@@ -41,14 +46,23 @@ form.oninput = form.onpointerdown = () => {
 export async function refreshTableList() {
   const list = document.getElementById('table-list');
   try {
-    const {rows} = await runQuery('SELECT table_name FROM sonmar.tables ORDER BY 1');
-    list.replaceChildren(...rows.map(([name]) => createElement('li', {}, createButton(name, () => {
-      sqlInput.value = `SELECT * FROM ${quoteIdentifier(name)} LIMIT 100`;
-      form.requestSubmit();
-    }))));
+    const {rows} = await runQuery(RELATION_QUERY);
+    list.replaceChildren(...rows.map(([schema, name]) => {
+      const parts = schema === 'public' ? [name] : [schema, name];
+      return createElement('li', {}, createButton(parts.join('.'), () => previewRelation(parts)));
+    }));
   } catch (error) {
     list.replaceChildren(createErrorMessage(error));
+    clearTimeout(listRetryTimer);
+    listRetryTimer = setTimeout(refreshTableList, LIST_RETRY_MILLIS);
   }
+}
+
+/** It leaves the statement that is being written in the editor. */
+function previewRelation(nameParts) {
+  const sql = `SELECT * FROM ${nameParts.map(quoteIdentifier).join('.')} LIMIT 100`;
+  sqlInput.value = sqlInput.value.trim() === '' ? sql : sqlInput.value;
+  showAnswer(sql, cutInput.value.trim(), null);
 }
 
 /** Runs `sql` and shows its result. On a rerun, `previousResult` is what the rows are compared with. */

@@ -8,24 +8,26 @@ const VIEWS = [
   {name: 'cluster', refreshView: refreshCluster, intervalMillis: 3000},
 ];
 
-let navigationCount = 0;
+let navigation = new AbortController();
 
 /** Shows the view that the URL names and refreshes it, one refresh at a time, until the next navigation. */
 async function showView() {
-  const navigation = ++navigationCount;
+  navigation.abort();
+  navigation = new AbortController();
+  const {signal} = navigation;
   const view = VIEWS.find(({name}) => location.hash === `#${name}`) ?? VIEWS[0];
   for (const {name} of VIEWS) {
     document.getElementById(`${name}-view`).hidden = name !== view.name;
     document.querySelector(`nav a[href="#${name}"]`).ariaCurrent = name === view.name ? 'page' : null;
   }
-  await view.refreshView();
+  await view.refreshView(signal);
   while (Number.isFinite(view.intervalMillis)) {
     await new Promise(resolve => setTimeout(resolve, view.intervalMillis));
-    if (navigation !== navigationCount) {
+    if (signal.aborted) {
       return;
     }
     if (!document.hidden) {
-      await view.refreshView();
+      await view.refreshView(signal);
     }
   }
 }
