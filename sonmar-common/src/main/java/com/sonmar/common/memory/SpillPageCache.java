@@ -33,10 +33,11 @@ final class SpillPageCache {
         findSlot(extent, page).setLong(extent, page, (int) (index % LONGS_PER_PAGE) * Long.BYTES, value);
     }
 
-    /** Fills {@code target}, which has the size of {@code extent}. */
-    void copyPages(SpillExtent extent, MemorySegment target) {
+    /** Fills {@code target} with the pages of {@code extent} from {@code firstPage} on. */
+    void copyPages(SpillExtent extent, int firstPage, MemorySegment target) {
         for (int page = 0; (long) page * SpillExtent.PAGE_BYTES < target.byteSize(); page++) {
-            findSlot(extent, page).copyPage(extent, page, target.asSlice((long) page * SpillExtent.PAGE_BYTES));
+            findSlot(extent, firstPage + page)
+                    .copyPage(extent, firstPage + page, target.asSlice((long) page * SpillExtent.PAGE_BYTES));
         }
     }
 

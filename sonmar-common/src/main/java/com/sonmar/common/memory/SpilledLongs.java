@@ -1,67 +1,87 @@
 package com.sonmar.common.memory;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a {@link SpillableLongs} that found no room in native memory. It moves there once it is in use and there is room. */
+/**
+ * The content of a {@link SpillableLongs} that found no range of native memory. While it is in use, it moves there as far as there is
+ * room, in blocks that fit between other allocations.
+ */
 final class SpilledLongs {
-    private static final int MIN_ACCESS_COUNT = 16;
+    private static final int BLOCK_PAGE_COUNT = 16;
+    private static final int BLOCK_LENGTH = BLOCK_PAGE_COUNT * SpillExtent.PAGE_BYTES / Long.BYTES;
 
     private final SpillPageCache cache;
     private final SpillableMemory memory;
     private final long length;
+    private final MemorySegment[] blocks;
 
-    // A move sets the segment before it clears the extent.
-    private volatile @Nullable MemorySegment segment;
+    /** The first this many {@link #blocks} have replaced their pages. */
+    private volatile int movedBlockCount;
+
+    /** Null once all blocks have moved. */
     private volatile @Nullable SpillExtent extent;
 
-    /** The accesses since the last attempt to move. A lost update only delays the next one. */
-    private long accessCount;
+    /** The accesses to the extent until the next attempt to move. A lost update only delays that. */
+    private int remainingAccessCount;
 
     SpilledLongs(SpillExtent extent, SpillPageCache cache, SpillableMemory memory, long length) {
         this.extent = extent;
         this.cache = cache;
         this.memory = memory;
         this.length = length;
+        blocks = new MemorySegment[Math.toIntExact(Math.ceilDiv(length, BLOCK_LENGTH))];
     }
 
     long getLong(long index) {
-        return recordAccess() instanceof SpillExtent spilled
-                ? cache.getLong(spilled, Objects.checkIndex(index, length))
-                : requireNonNull(segment).getAtIndex(ValueLayout.JAVA_LONG, index);
+        return recordAccess(index) instanceof SpillExtent spilled
+                ? cache.getLong(spilled, index)
+                : blocks[(int) (index / BLOCK_LENGTH)].getAtIndex(ValueLayout.JAVA_LONG, index % BLOCK_LENGTH);
     }
 
     void setLong(long index, long value) {
-        if (recordAccess() != null) {
+        if (recordAccess(index) instanceof SpillExtent spilled) {
             synchronized (this) {
-                if (extent instanceof SpillExtent spilled) {
-                    cache.setLong(spilled, Objects.checkIndex(index, length), value);
+                if (!isMoved(index)) {
+                    cache.setLong(spilled, index, value);
                     return;
                 }
             }
         }
-        requireNonNull(segment).setAtIndex(ValueLayout.JAVA_LONG, index, value);
+        blocks[(int) (index / BLOCK_LENGTH)].setAtIndex(ValueLayout.JAVA_LONG, index % BLOCK_LENGTH, value);
     }
 
-    /** Returns the extent, or null after a move. A move is attempted after as many accesses as it reads pages. */
-    private @Nullable SpillExtent recordAccess() {
-        if (extent != null && ++accessCount > MIN_ACCESS_COUNT + length * Long.BYTES / SpillExtent.PAGE_BYTES) {
-            accessCount = 0;
-            tryMoveToMemory();
+    /** Returns the extent, or null if {@code index} has moved. A move is attempted first, and then after as many accesses as it reads pages. */
+    private @Nullable SpillExtent recordAccess(long index) {
+        if (isMoved(Objects.checkIndex(index, length))) {
+            return null;
         }
-        return extent;
+        if (--remainingAccessCount < 0) {
+            remainingAccessCount = blocks.length * BLOCK_PAGE_COUNT;
+            moveBlocks();
+        }
+        return isMoved(index) ? null : extent;
     }
 
-    private synchronized void tryMoveToMemory() {
-        if (extent instanceof SpillExtent spilled
-                && memory.tryAllocateSegment(length * Long.BYTES) instanceof MemorySegment target) {
-            cache.copyPages(spilled, target);
-            segment = target;
-            extent = null;
+    private boolean isMoved(long index) {
+        return index / BLOCK_LENGTH < movedBlockCount;
+    }
+
+    private synchronized void moveBlocks() {
+        while (extent instanceof SpillExtent spilled) {
+            int block = movedBlockCount;
+            long byteCount = Math.min(BLOCK_LENGTH, length - (long) block * BLOCK_LENGTH) * Long.BYTES;
+            if (!(memory.tryAllocateSegment(byteCount) instanceof MemorySegment target)) {
+                return;
+            }
+            cache.copyPages(spilled, block * BLOCK_PAGE_COUNT, target);
+            blocks[block] = target;
+            movedBlockCount = block + 1;
+            if (block + 1 == blocks.length) {
+                extent = null;
+            }
         }
     }
 }

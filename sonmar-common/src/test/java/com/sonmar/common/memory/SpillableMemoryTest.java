@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,7 +110,7 @@ class SpillableMemoryTest {
 
     @Test
     void spilledArrayReturnsToMemoryOnceThereIsRoom() {
-        int length = 10 * LONGS_PER_PAGE + 3;
+        int length = 40 * LONGS_PER_PAGE + 3;
         SpillableMemory memory = new SpillableMemory(2L * length * Long.BYTES, directory);
         List<SpillableLongs> others = new ArrayList<>(List.of(memory.allocateLongs(2 * length)));
         SpillableLongs longs = memory.withLossListener(() -> {}).allocateLongs(length);
@@ -130,6 +131,32 @@ class SpillableMemoryTest {
         assertThat(memory.getSpilledBytes()).isZero();
         assertThat(memory.getOtherOwnersBytes()).isEqualTo(longs.getSizeInBytes());
         assertThat(LongStream.range(0, length)).allMatch(index -> longs.getLong(index) == ~index);
+    }
+
+    @Test
+    void largeArrayUsesFragmentedMemory() {
+        int rangeLength = 20 * LONGS_PER_PAGE;
+        SpillableMemory memory = new SpillableMemory(10L * (rangeLength + 1) * Long.BYTES, directory);
+        List<SpillableLongs> separators = new ArrayList<>();
+        for (int range = 0; range < 10; range++) {
+            separators.addAll(List.of(memory.allocateLongs(1), memory.allocateLongs(rangeLength)));
+        }
+        separators.removeIf(array -> array.getLength() > 1);
+        collectUntil(() -> memory.getNativeBytes() == 10 * Long.BYTES);
+
+        SpillableLongs longs = memory.allocateLongs(5L * rangeLength);
+        LongStream.range(0, longs.getLength()).forEach(index -> longs.setLong(index, ~index));
+
+        collectUntil(() -> memory.getSpilledBytes() == 0);
+        assertThat(memory.getNativeBytes()).isEqualTo(longs.getSizeInBytes() + (long) separators.size() * Long.BYTES);
+        assertThat(LongStream.range(0, longs.getLength())).allMatch(index -> longs.getLong(index) == ~index);
+    }
+
+    private static void collectUntil(BooleanSupplier condition) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            ManagementFactory.getMemoryMXBean().gc();
+            return condition.getAsBoolean();
+        });
     }
 
     @Test
