@@ -4,6 +4,7 @@ import com.sonmar.archive.erasure.ErasureLog;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
@@ -22,10 +23,6 @@ import org.apache.iceberg.io.FileIO;
 
 /** Loads and caches the metadata of all tables' archives. Methods block and are thread-safe. */
 public final class Archive {
-    private static final double INDEX_CACHE_FRACTION = 0.15;
-    private static final double SNAPSHOT_CACHE_FRACTION = 0.05;
-    private static final double COVERAGE_CACHE_FRACTION = 0.02;
-    private static final double ERASURE_CACHE_FRACTION = 0.005;
     private static final long ESTIMATED_ERASURE_BYTES = 512;
 
     private final ObjectStore store;
@@ -33,16 +30,16 @@ public final class Archive {
     private final FileIO fileIo;
     private final SummaryStore summaryStore;
     private final LruCache<DecodedObject, ArchiveSnapshot> snapshots =
-            new LruCache<>(SNAPSHOT_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
+            new LruCache<>(HeapLimit.SNAPSHOTS, ArchiveSnapshot::estimateSizeInBytes);
     private final LruCache<String, LogCoverage> coverages = new LruCache<>(
-            COVERAGE_CACHE_FRACTION,
+            HeapLimit.LOG_COVERAGES,
             coverage -> Long.BYTES
                     * (coverage.offsets().length + 4L * coverage.positions().size() + 64));
     private final LruCache<String, ErasureLog> erasureLogs = new LruCache<>(
-            ERASURE_CACHE_FRACTION,
+            HeapLimit.ERASURE_LOGS,
             log -> ESTIMATED_ERASURE_BYTES * log.entries().size());
     private final LruCache<DecodedObject, ManifestIndex> indexes =
-            new LruCache<>(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
+            new LruCache<>(HeapLimit.MANIFEST_INDEXES, ManifestIndex::estimateSizeInBytes);
 
     /** Snapshots and manifest indexes refer to columns by index, so each list of columns has its own. */
     private record DecodedObject(String location, List<Column> columns) {}

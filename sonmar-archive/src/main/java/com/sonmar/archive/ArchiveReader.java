@@ -19,7 +19,6 @@ import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
-import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
@@ -94,11 +93,10 @@ public final class ArchiveReader {
         }
     }
 
-    /** Creates a reader whose column chunks take at most {@code chunkCacheFraction} of the heap. */
-    public ArchiveReader(ObjectStore store, double chunkCacheFraction) {
+    /** Creates a reader whose column chunks take at most {@code chunkCacheBytes}. */
+    public ArchiveReader(ObjectStore store, long chunkCacheBytes) {
         this.store = store;
-        chunks = Caches.create(
-                MemoryTree.PROCESS.getShareBytes(chunkCacheFraction), bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
+        chunks = Caches.create(chunkCacheBytes, bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
     }
 
     /** Even a cache of size 0 keeps an entry until another thread evicts it. */

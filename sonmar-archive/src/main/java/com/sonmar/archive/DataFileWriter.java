@@ -39,7 +39,8 @@ public final class DataFileWriter {
     /** Compaction merges files with fewer rows. */
     public static final int SMALL_FILE_ROW_COUNT = MAX_ROW_COUNT / 8;
 
-    private static final int DAY_ROW_GROUP_SIZE = 1 << 17;
+    /** The most rows in a row group. */
+    public static final int DAY_ROW_GROUP_SIZE = 1 << 17;
     /** Smaller, since the rows of such a file are sparse in time and a query needs few of them. */
     private static final int MULTI_DAY_ROW_GROUP_SIZE = 1 << 15;
 

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.MemoryTree;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
@@ -27,9 +28,9 @@ final class LruCache<K, V> {
 
     private record Sized<V>(V value, int byteCount) {}
 
-    LruCache(double heapFraction, ToLongFunction<V> byteSize) {
+    LruCache(HeapLimit limit, ToLongFunction<V> byteSize) {
         this.byteSize = byteSize;
-        long maxBytes = MemoryTree.PROCESS.getShareBytes(heapFraction);
+        long maxBytes = limit.getBytes();
         values = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(maxBytes)

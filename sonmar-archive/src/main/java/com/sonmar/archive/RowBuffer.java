@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
@@ -108,7 +109,7 @@ final class RowBuffer {
             columns.set(column, (_, _, _) -> vector);
         }
         for (int row = 0; row < rowBytes.length; row++) {
-            rowBytes[row] += shortValueBytes;
+            rowBytes[row] = IntMath.saturatedAdd(rowBytes[row], shortValueBytes);
         }
         return new MeasuredRows(
                 rows.withColumns(columns),
@@ -151,8 +152,8 @@ final class RowBuffer {
         for (int row = 0; row < rowBytes.length; row++) {
             int valueBytes = vector instanceof BinaryVector strings
                     ? Integer.BYTES + (strings.isNull(row) ? 0 : strings.getEnd(row) - strings.getStart(row))
-                    : Math.toIntExact(ObjectVector.estimateSize(vector.getObject(row)));
-            rowBytes[row] += valueBytes;
+                    : Ints.saturatedCast(ObjectVector.estimateSize(vector.getObject(row)));
+            rowBytes[row] = IntMath.saturatedAdd(rowBytes[row], valueBytes);
             totalBytes += valueBytes;
         }
         return totalBytes;

@@ -5,6 +5,7 @@ import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.HeapLimit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,19 +19,17 @@ import org.slf4j.LoggerFactory;
 /** Reads, writes and caches the objects that list the cell files of summaries. Methods block and are thread-safe. */
 public final class SummaryStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryStore.class);
-    private static final double INDEX_CACHE_FRACTION = 0.01;
-    private static final double PAGE_CACHE_FRACTION = 0.02;
 
     /** The heap that a decoded file or page takes. */
     private static final long ENTRY_BYTES = 400;
 
     private final ObjectStore store;
     private final LruCache<String, SummaryIndex> indexes = new LruCache<>(
-            INDEX_CACHE_FRACTION,
+            HeapLimit.SUMMARY_INDEXES,
             index -> ENTRY_BYTES
                     * (1 + index.listGrains().flatMap(Summary.Grain::listBounds).count()));
     private final LruCache<String, PageContent> pages =
-            new LruCache<>(PAGE_CACHE_FRACTION, page -> ENTRY_BYTES * page.files.size());
+            new LruCache<>(HeapLimit.SUMMARY_PAGES, page -> ENTRY_BYTES * page.files.size());
 
     private record PageContent(List<ArchiveFile> files) {}
 

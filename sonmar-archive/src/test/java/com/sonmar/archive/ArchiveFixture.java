@@ -54,7 +54,7 @@ final class ArchiveFixture implements AutoCloseable {
         store = new ObjectStore(
                 new Settings(Map.of("object-store.endpoints", endpoints, "object-store.request-timeout", "3s")));
         archive = new Archive(store);
-        reader = new ArchiveReader(store, 0.25);
+        reader = new ArchiveReader(store, 256 << 20);
         locations = new ObjectLocations(ObjectLocations.getTableLocation(store, "cluster", 1), "lease");
     }
 

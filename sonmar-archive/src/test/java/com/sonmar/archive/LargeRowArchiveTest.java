@@ -11,13 +11,16 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.metadata.TableEntry;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,30 @@ class LargeRowArchiveTest {
             List<List<Object>> storedRows = fixture.readRows(entry, List.of(0, 1));
             storedRows.sort(Comparator.comparing(row -> (Long) row.getFirst()));
             assertThat(storedRows.equals(rows))
+                    .as("the stored rows equal the written ones")
+                    .isTrue();
+        }
+    }
+
+    /** Release 0.4.0 acknowledged such a row, whose array has 2.1 GB without exponents. */
+    @Test
+    void storesAnArrayOfNumbersWithLongFractions(@TempDir Path directory) throws IOException {
+        TableDefinition table = new TableDefinition(
+                1,
+                "samples",
+                List.of(new Column(1, "readings", DataType.ofArray(DataType.NUMERIC), true)),
+                List.of(),
+                2,
+                List.of(),
+                null);
+        List<List<Object>> rows = List.of(
+                List.of(Collections.nCopies(131_000, new BigDecimal("-1.5e-16382"))),
+                List.of(Arrays.asList(new BigDecimal("0.00000010"), null, new BigDecimal("0e-100"), BigDecimal.TEN)),
+                List.of(List.of()));
+        try (ArchiveFixture fixture = new ArchiveFixture(directory)) {
+            TableEntry entry = appendRows(fixture, createEntry(table), rows);
+
+            assertThat(Set.copyOf(fixture.readRows(entry, List.of(0))).equals(Set.copyOf(rows)))
                     .as("the stored rows equal the written ones")
                     .isTrue();
         }

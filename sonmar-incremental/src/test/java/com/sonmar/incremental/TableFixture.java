@@ -139,7 +139,7 @@ public final class TableFixture implements AutoCloseable {
                 "object-store.endpoints",
                 "http://127.0.0.1:" + objectServer.getAddress().getPort()))));
         SpillableMemory memory = new SpillableMemory(offHeapBytes, directory);
-        ArchiveReader reader = new ArchiveReader(archive.getStore(), 0.01);
+        ArchiveReader reader = new ArchiveReader(archive.getStore(), 16 << 20);
         KeyLocator locator = new KeyLocator(reader, memory, Settings.DEFAULTS);
         tails = new TailStore(sharedLog, archive, memory);
         columnCache = new ColumnCache(reader, Settings.DEFAULTS, directory);

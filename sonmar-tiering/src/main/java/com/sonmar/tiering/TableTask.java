@@ -152,7 +152,8 @@ final class TableTask implements SummaryMaintainer.TableAccess, AutoCloseable {
                 committer,
                 locations,
                 this,
-                SummaryLimits.create(context.writerPool(), context.settings()));
+                SummaryLimits.create(context.writerPool(), context.settings()),
+                context.crashGuard());
         collector = context.createCollector(
                 tableId,
                 () -> runLocked(

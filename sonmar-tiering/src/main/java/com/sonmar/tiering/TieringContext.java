@@ -14,6 +14,7 @@ import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
+import com.sonmar.tiering.summary.CrashGuard;
 import com.sonmar.tiering.summary.RoundSummarizer;
 import com.sonmar.tiering.summary.SummaryLimits;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,6 +36,7 @@ record TieringContext(
         SpillableMemory memory,
         KeyLocator keyLocator,
         WriterPool writerPool,
+        CrashGuard crashGuard,
         IdleTableDetector idleTables,
         RecentValue<Map<Long, TableHistory>> histories,
         Semaphore sweepPermits,

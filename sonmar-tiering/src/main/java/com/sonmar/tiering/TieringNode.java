@@ -10,6 +10,7 @@ import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.DeclaredSummary;
@@ -30,6 +31,7 @@ import com.sonmar.metadata.TableHistory;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.RpcMethod;
+import com.sonmar.tiering.summary.CrashGuard;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,7 +55,6 @@ public final class TieringNode implements RoleService {
     /** No table has this ID; the node that it is assigned to backs up the cluster, trims the log and deletes dropped tables. */
     private static final long SHARED_EXPIRY_ID = 0;
     /** Compaction reads a chunk once, so the heap is better spent on writers. */
-    private static final double CHUNK_CACHE_FRACTION = 0.05;
 
     /** Each new lease starts with a sweep. Beyond this many at once, a sweep waits for its table's next expiry. */
     private static final int MAX_SWEEP_COUNT = 16;
@@ -81,7 +82,7 @@ public final class TieringNode implements RoleService {
         self = node.self();
         Settings settings = node.settings();
         ObjectStore store = new ObjectStore(settings);
-        ArchiveReader reader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
+        ArchiveReader reader = new ArchiveReader(store, HeapLimit.TIERED_CHUNKS.getBytes());
         SpillableMemory memory = SpillableMemory.create(settings, node.dataDirectory());
         OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
         Archive archive = new Archive(store);
@@ -102,6 +103,7 @@ public final class TieringNode implements RoleService {
                 memory,
                 new KeyLocator(reader, memory, settings),
                 new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
+                new CrashGuard(node.dataDirectory().resolve("running-jobs")),
                 new IdleTableDetector(log, archive),
                 new RecentValue<>(
                         Map.of(), _ -> Maps.uniqueIndex(backups.readBackedUpHistory(), TableHistory::tableId)),
@@ -164,6 +166,7 @@ public final class TieringNode implements RoleService {
         executor.close();
         tasks.values().forEach(TableTask::close);
         context.writerPool().close();
+        context.crashGuard().close();
         context.archive().getStore().close();
         closeLog.run();
     }

@@ -117,6 +117,10 @@ final class TieringRound {
 
     /** Like {@link #writeChange}, for some shards of a round. */
     Part writePart(List<Long> endPositions) {
+        return summarizer.runRound(context.crashGuard(), () -> writeRows(endPositions));
+    }
+
+    private Part writeRows(List<Long> endPositions) {
         List<Long> positions = ShardPositions.getMax(start.positions(), endPositions);
         List<LogRange> ranges = IntStream.range(0, BucketRouter.getUsedShardCount(table, positions.size()))
                 .mapToObj(shard -> new LogRange(shard, start.positions().get(shard), positions.get(shard)))

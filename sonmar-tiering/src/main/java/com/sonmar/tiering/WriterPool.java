@@ -51,6 +51,11 @@ public final class WriterPool implements AutoCloseable {
         return bufferBytes;
     }
 
+    /** Returns the size of the cells that one table of a summary, or one writer of cells, may buffer. */
+    public long getCellBufferBytes() {
+        return Math.min(bufferBytes, HeapLimit.SUMMARY_CELLS.getBytes());
+    }
+
     <R> Future<R> submitJob(Callable<R> job) {
         return executor.submit(job);
     }

@@ -57,7 +57,7 @@ class KeyLocatorBenchmark {
                     })
                     .toList();
             SpillableMemory memory = new SpillableMemory(1 << 30, directory);
-            KeyLocator locator = new KeyLocator(new ArchiveReader(fixture.store, 0.02), memory, Settings.DEFAULTS);
+            KeyLocator locator = new KeyLocator(new ArchiveReader(fixture.store, 64 << 20), memory, Settings.DEFAULTS);
             SplittableRandom random = new SplittableRandom(1);
             for (int round = 0; round < 5; round++) {
                 Duration startCpuTime = readCpuTime();

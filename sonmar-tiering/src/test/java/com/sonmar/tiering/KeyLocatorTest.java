@@ -58,7 +58,7 @@ class KeyLocatorTest {
     @BeforeAll
     static void startStore() {
         fixture = new TieringFixture(directory, Map.of());
-        reader = new ArchiveReader(fixture.store, 0.05);
+        reader = new ArchiveReader(fixture.store, 64 << 20);
     }
 
     @AfterAll

@@ -138,8 +138,8 @@ public final class WorkerNode implements RoleService {
         sharedLog = new SharedLogReader(log);
         tails = new TailStore(sharedLog, archive, memory);
         tailCounter = new TailCounter(sharedLog);
-        ArchiveReader archiveReader =
-                new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
+        ArchiveReader archiveReader = new ArchiveReader(store, (long)
+                (CHUNK_CACHE_RATIO * HeapLimit.getConfiguredBytes(settings, ArchiveSettings.HEAP_CACHE_FRACTION)));
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
         KeyLocator locator = new KeyLocator(archiveReader, memory, settings);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);

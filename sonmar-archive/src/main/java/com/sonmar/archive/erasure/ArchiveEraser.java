@@ -7,6 +7,7 @@ import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
@@ -16,12 +17,14 @@ import java.time.Duration;
 /** What a gateway needs to delete rows from the archives of append-only tables. Thread-safe. */
 public record ArchiveEraser(
         MetadataClient metadata, Archive archive, ArchiveReader reader, MaintenanceClient maintenance) {
-    private static final double CHUNK_CACHE_FRACTION = 0.01;
     private static final Duration MAX_LEASE_POLL_INTERVAL = Duration.ofMillis(100);
 
     public static ArchiveEraser create(MetadataClient metadata, Archive archive, MaintenanceClient maintenance) {
         return new ArchiveEraser(
-                metadata, archive, new ArchiveReader(archive.getStore(), CHUNK_CACHE_FRACTION), maintenance);
+                metadata,
+                archive,
+                new ArchiveReader(archive.getStore(), HeapLimit.ERASED_CHUNKS.getBytes()),
+                maintenance);
     }
 
     /** Returns once the archive has the rows of {@code request}, or throws SQLSTATE 55000 if that needs a paused table's round. */

@@ -16,6 +16,9 @@ import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -102,14 +105,19 @@ final class RowLocator {
             RoaringBitmap rows = requireNonNull(match.rows);
             for (RowGroup group : reader.listRowGroups(table, match.file, ScanBounds.ALL)) {
                 if (rows.intersects(group.firstRow(), (long) group.firstRow() + group.rowCount())) {
-                    reader.readRowGroup(table, match.file, group, columns).forEachRemaining(read -> {
-                        int[] selected = IntStream.range(0, read.batch().rowCount())
-                                .filter(row -> rows.contains(read.firstRow() + row))
-                                .toArray();
-                        synchronized (writer) {
-                            writer.appendRows(read.batch().select(selected, selected.length));
-                        }
-                    });
+                    try (MemoryReservation _ = MemoryTree.PROCESS
+                            .getAccount(MemoryUse.ROW_GROUPS)
+                            .reserveBytes(reader.measureColumns(table, match.file, group, columns)
+                                    .pageBytes())) {
+                        reader.readRowGroup(table, match.file, group, columns).forEachRemaining(read -> {
+                            int[] selected = IntStream.range(0, read.batch().rowCount())
+                                    .filter(row -> rows.contains(read.firstRow() + row))
+                                    .toArray();
+                            synchronized (writer) {
+                                writer.appendRows(read.batch().select(selected, selected.length));
+                            }
+                        });
+                    }
                 }
             }
             return match;

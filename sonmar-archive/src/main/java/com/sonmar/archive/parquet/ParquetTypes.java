@@ -21,9 +21,11 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
@@ -38,6 +40,7 @@ import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps SQL types to the Parquet types that the Iceberg specification prescribes. A physical vector holds Parquet's own
@@ -50,6 +53,9 @@ public final class ParquetTypes {
     private static final int MICROS_SCALE = 6;
     private static final Splitter INTERVAL_SPLITTER =
             Splitter.on(CharMatcher.anyOf("PMDTS")).omitEmptyStrings();
+
+    private static final Splitter NUMBER_SPLITTER =
+            Splitter.on(CharMatcher.anyOf("{,}")).omitEmptyStrings();
 
     private ParquetTypes() {}
 
@@ -131,10 +137,33 @@ public final class ParquetTypes {
                         case null -> null;
                         case BigDecimal number -> new ByteString(encodeNumeric(type, number));
                         case Interval interval -> ByteString.ofUtf8(formatInterval(interval));
+                        case List<?> numbers when isNumberArray(type) -> ByteString.ofUtf8(formatNumbers(numbers));
                         default -> ByteString.ofUtf8(arrayFormat.format(type, objects, row));
                     });
         }
         return builder.build();
+    }
+
+    /** Returns whether the elements of {@code type} can have thousands of decimals. */
+    private static boolean isNumberArray(DataType type) {
+        return DataType.NUMERIC.equals(type.elementType());
+    }
+
+    /** PostgreSQL's syntax, with an exponent in place of a long run of leading zeros. */
+    private static String formatNumbers(List<?> numbers) {
+        return numbers.stream()
+                .map(element -> !(element instanceof BigDecimal number)
+                        ? "NULL"
+                        : ObjectVector.countLongFraction(number) > 0 ? number.toString() : number.toPlainString())
+                .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private static List<@Nullable Object> parseNumbers(String text) {
+        List<@Nullable Object> numbers = new ArrayList<>();
+        for (String element : NUMBER_SPLITTER.split(text)) {
+            numbers.add(element.equals("NULL") ? null : new BigDecimal(element));
+        }
+        return numbers;
     }
 
     /** ISO 8601 with the three independent fields of an interval, each of which has its own sign. */
@@ -177,7 +206,13 @@ public final class ParquetTypes {
         for (int row = 0; row < vector.size(); row++) {
             if (vector.getObject(row) instanceof ByteString encoded) {
                 switch (type.kind()) {
-                    case ARRAY -> arrayFormat.parse(type, encoded.bytes(), 0, encoded.bytes().length, builder);
+                    case ARRAY -> {
+                        if (isNumberArray(type)) {
+                            builder.appendObject(parseNumbers(encoded.toString()));
+                        } else {
+                            arrayFormat.parse(type, encoded.bytes(), 0, encoded.bytes().length, builder);
+                        }
+                    }
                     case INTERVAL -> builder.appendObject(parseInterval(encoded.toString()));
                     default ->
                         builder.appendObject(

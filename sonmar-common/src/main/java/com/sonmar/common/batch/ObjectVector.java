@@ -136,12 +136,13 @@ public final class ObjectVector implements Vector {
         return sizeInBytes;
     }
 
+    /** Returns about the size of {@code value} on the heap or, for an array, as text if that is larger. */
     public static long estimateSize(@Nullable Object value) {
         return switch (value) {
             case List<?> elements ->
                 ESTIMATED_VALUE_BYTES
                         + elements.stream()
-                                .mapToLong(ObjectVector::estimateSize)
+                                .mapToLong(element -> estimateSize(element) + countLongFraction(element))
                                 .sum();
             case BigDecimal number ->
                 ESTIMATED_VALUE_BYTES + number.unscaledValue().bitLength() / Long.SIZE * Long.BYTES;
@@ -149,6 +150,11 @@ public final class ObjectVector implements Vector {
             case Number _ -> ESTIMATED_VALUE_BYTES / 4;
             case null, default -> ESTIMATED_VALUE_BYTES;
         };
+    }
+
+    /** Returns the decimals of a number beyond those that a value's estimated size covers. */
+    public static long countLongFraction(@Nullable Object value) {
+        return value instanceof BigDecimal number ? Math.max(0, number.scale() - ESTIMATED_VALUE_BYTES) : 0;
     }
 
     /** A run of equal values, such as a constant or a time bucket, shares one object. */

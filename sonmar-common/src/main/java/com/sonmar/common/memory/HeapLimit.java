@@ -68,8 +68,8 @@ public enum HeapLimit {
     /** A writer holds its buffer twice while it sorts. */
     WRITER_BUFFERS(Kind.BUFFER, 1.0 / 5, 2),
     WRITER_UPLOADS(Kind.BUFFER, 1.0 / 40),
-    /** A flush also holds the states of the cells, and a coarser grain. */
-    SUMMARY_CELLS(Kind.BUFFER, 1.0 / 24, 3),
+    /** A flush also holds two coarser grains, and the states from which it computes the second. */
+    SUMMARY_CELLS(Kind.BUFFER, 1.0 / 32, 4),
     OFFLOADED_SEGMENTS(Kind.BUFFER, 1.0 / 16),
     LOG_QUEUE(Kind.BUFFER, 1.0 / 8),
     LOG_CACHE(Kind.BUFFER, 1.0 / 8),

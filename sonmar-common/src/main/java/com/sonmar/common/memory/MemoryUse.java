@@ -20,6 +20,8 @@ public enum MemoryUse {
     ROW_GROUPS("large row groups", 0.125, 0.6, Duration.ofMinutes(10)),
     MANIFESTS("manifest rewrites", 0.25, Duration.ofMinutes(10)),
     KEY_INDEXES("key index builds", 0.05, Duration.ofMinutes(10)),
+    /** The files that summaries have fetched, and their merges outside the writers' threads. */
+    SUMMARIES("summaries", 0.125, Duration.ofMinutes(2)),
     JSONB("jsonb values", 0.0625, Duration.ZERO),
 
     /** The fixed cost of each tail and of each of its chunks. */

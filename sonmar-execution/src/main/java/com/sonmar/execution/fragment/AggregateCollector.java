@@ -238,7 +238,9 @@ final class AggregateCollector implements OutputCollector {
             }
             if (sizeInBytes < GUARANTEED_FRACTION * budget.getLimitBytes() / PROCESSOR_COUNT) {
                 memory.resize(sizeInBytes);
-            } else if (!memory.tryResize(sizeInBytes, MAX_LIMIT_FRACTION)) {
+            } else if ((earlyOutput != null && sizeInBytes > MAX_LIMIT_FRACTION * budget.getLimitBytes())
+                    || !memory.tryResize(sizeInBytes, MAX_LIMIT_FRACTION)) {
+                // A budget that cannot spill would fail in tryResize.
                 flushTable();
             }
         }

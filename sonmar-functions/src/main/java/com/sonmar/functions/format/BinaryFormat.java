@@ -157,11 +157,16 @@ public final class BinaryFormat {
         }
         check(elementCount >= 0, type, "negative element count");
         List<@Nullable Object> elements = new ArrayList<>();
+        ArrayLimit limit = new ArrayLimit();
         for (int i = 0; i < elementCount; i++) {
             int length = input.getInt();
             check(length >= -1 && length <= input.remaining(), type, "invalid element length " + length);
             ArrayLimit.checkElementCount(i + 1);
-            elements.add(length < 0 ? null : readValue(elementType, ByteBuffer.wrap(readBytes(input, length))));
+            elements.add(
+                    length < 0
+                            ? null
+                            : limit.addElement(
+                                    readValue(elementType, ByteBuffer.wrap(readBytes(input, length))), length));
         }
         return elements;
     }

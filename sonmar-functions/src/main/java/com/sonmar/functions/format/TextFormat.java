@@ -154,8 +154,12 @@ public final class TextFormat {
 
     private List<@Nullable Object> parseArray(DataType elementType, String text) {
         List<@Nullable Object> elements = new ArrayList<>();
+        ArrayLimit limit = new ArrayLimit();
         for (String element : ArrayText.split(text)) {
-            elements.add(element == null ? null : parse(elementType, element).object());
+            elements.add(
+                    element == null
+                            ? null
+                            : limit.addElement(parse(elementType, element).object(), element.length()));
         }
         return elements;
     }
@@ -180,6 +184,7 @@ public final class TextFormat {
             case UUID -> ByteStringText.formatUuid(((ByteString) value).bytes());
             case BYTEA -> ByteStringText.formatBytea(((ByteString) value).bytes());
             case ARRAY -> {
+                ArrayLimit.checkFractions((List<?>) value);
                 List<String> texts = ((List<?>) value)
                         .stream()
                                 .map(element ->

@@ -8,6 +8,9 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
@@ -25,6 +28,11 @@ import org.slf4j.LoggerFactory;
 /** Takes erased rows out of the partitions of an append-only table, so that those need not be loaded again. */
 final class ErasedRows {
     private static final Logger LOGGER = LoggerFactory.getLogger(ErasedRows.class);
+
+    /** A removed row's entry in a multiset, its list, and its time. */
+    private static final int REMOVAL_BYTES = 96;
+
+    private static final int BOXED_VALUE_BYTES = 24;
 
     private ErasedRows() {}
 
@@ -61,6 +69,24 @@ final class ErasedRows {
      * row is beyond the partition's positions.
      */
     static SignedRows cancelRemovals(SignedRows rows, SegmentLayout layout) {
+        // The caller may hold a reservation of this account.
+        try (MemoryReservation _ = MemoryTree.PROCESS
+                .getAccount(MemoryUse.LARGE_VALUES)
+                .reserveBytes(estimateBoxedBytes(rows.removed()), true, () -> false)) {
+            return matchRemovals(rows, layout);
+        }
+    }
+
+    private static long estimateBoxedBytes(List<EncodedBatch> batches) {
+        return batches.stream()
+                .mapToLong(batch -> (long) batch.rowCount()
+                                * (REMOVAL_BYTES
+                                        + BOXED_VALUE_BYTES * batch.columns().size())
+                        + batch.decodeRows().getSizeInBytes())
+                .sum();
+    }
+
+    private static SignedRows matchRemovals(SignedRows rows, SegmentLayout layout) {
         ArrayPool pool = ArrayPool.createAllocating();
         Multiset<List<@Nullable Object>> unmatched = HashMultiset.create();
         rows.removed().forEach(batch -> listValues(batch).forEach(unmatched::add));
@@ -98,6 +124,8 @@ final class ErasedRows {
         List<EncodedBatch> rows = new RangeReader(
                         source, source.getCut(), Partition.uniteTimes(group), first.columns(), first.medium())
                 .readFiles(files);
+        // Beyond this, the partitions are loaded again.
+        source.checkExcessBytes(estimateBoxedBytes(rows));
         return source
                 .createPartitionWriter(first.columns())
                 .addRows(group, new SignedRows(List.of(), rows), first.positions())

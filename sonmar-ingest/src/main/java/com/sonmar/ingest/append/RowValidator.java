@@ -51,29 +51,27 @@ public final class RowValidator {
                 for (int row = 0; row < sizes.length; row++) {
                     sizes[row] += values.isNull(row) ? 0 : values.getEnd(row) - values.getStart(row);
                 }
-            } else if (hasArrays(column)) {
+            } else if (isBoxed(column)) {
                 for (int row = 0; row < sizes.length; row++) {
-                    sizes[row] += getArrayBytes(column, row);
+                    sizes[row] += getExcessBytes(column, row);
                 }
             }
         }
         return sizes;
     }
 
-    /** Returns the size of the elements of a row's value, or 0 if that is no array. */
-    public static long getArrayBytes(Vector column, int row) {
-        return column instanceof ObjectVector && column.getObject(row) instanceof List<?> elements
-                ? ObjectVector.estimateSize(elements)
-                : 0;
+    /** Returns the size of a row's array, or of a number that exceeds {@link #getFixedBytes} by far, and otherwise 0. */
+    public static long getExcessBytes(Vector column, int row) {
+        if (!isBoxed(column)) {
+            return 0;
+        }
+        Object value = column.getObject(row);
+        long sizeInBytes = ObjectVector.estimateSize(value);
+        return value instanceof List || sizeInBytes > 2 * OBJECT_VALUE_BYTES ? sizeInBytes : 0;
     }
 
-    /** It tests one value, so that a column of numbers stays unboxed. */
-    private static boolean hasArrays(Vector column) {
-        return column instanceof ObjectVector
-                && IntStream.range(0, column.size())
-                        .filter(row -> !column.isNull(row))
-                        .limit(1)
-                        .anyMatch(row -> getArrayBytes(column, row) > 0);
+    private static boolean isBoxed(Vector column) {
+        return column instanceof ObjectVector && ObjectVector.getUnboxed(column) == null;
     }
 
     /** Returns the size of a value of {@code column}, beside the bytes of a string. */
@@ -105,7 +103,7 @@ public final class RowValidator {
             upperBound += OBJECT_VALUE_BYTES
                     + (column instanceof BinaryVector values
                             ? values.data().length
-                            : hasArrays(column) ? column.getSizeInBytes() : 0L);
+                            : isBoxed(column) ? column.getFlatSizeInBytes() : 0L);
         }
         long[] sizes = upperBound > InputRows.MAX_ROW_BYTES ? getRowSizes(rows) : new long[0];
         for (int row = 0; row < sizes.length; row++) {

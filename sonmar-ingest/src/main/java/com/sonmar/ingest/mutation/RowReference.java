@@ -44,7 +44,7 @@ record RowReference(Batch batch, int row) {
     long getSizeInBytes() {
         long byteCount = 0;
         for (Vector column : batch.columns()) {
-            byteCount += RowValidator.getFixedBytes(column) + RowValidator.getArrayBytes(column, row);
+            byteCount += RowValidator.getFixedBytes(column) + RowValidator.getExcessBytes(column, row);
             if (column instanceof BinaryVector values && !values.isNull(row)) {
                 byteCount += values.getEnd(row) - values.getStart(row);
             }

@@ -14,6 +14,7 @@ import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -30,7 +31,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Reads and rewrites the imported rows of one snapshot, by their source. The caller holds a pin on the snapshot. */
 final class ImportedRows {
-    private static final double CHUNK_CACHE_FRACTION = 0.05;
 
     private final Archive archive;
     private final TableEntry entry;
@@ -45,7 +45,7 @@ final class ImportedRows {
         this.pool = pool;
         table = entry.definition();
         snapshot = archive.loadSnapshot(entry);
-        reader = new ArchiveReader(archive.getStore(), CHUNK_CACHE_FRACTION);
+        reader = new ArchiveReader(archive.getStore(), HeapLimit.TIERED_CHUNKS.getBytes());
     }
 
     /** Returns whether the snapshot has fewer rows than were imported and logged. It reads no data file. */

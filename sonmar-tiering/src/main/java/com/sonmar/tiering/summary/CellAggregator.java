@@ -15,6 +15,10 @@ import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -43,8 +47,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Computes the cells of rows, with at most {@code maxBytes} for each file or slice. */
-record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
+/** Computes the cells of rows on the threads of {@code pool}. */
+record CellAggregator(ArchiveReader reader, WriterPool pool) {
+    /** An aggregation and its output take the second copy of a thread's buffer, which its writer needs only while it sorts. */
+    private static final int AGGREGATIONS_PER_BUFFER = 3;
+
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.SUMMARIES);
+
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "");
     private static final int MAX_FETCH_COUNT = 8;
 
@@ -70,7 +79,12 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
             for (FileRows input : inputs) {
                 List<Target> fileTargets = selectTargets(targets, input.file().sortRange());
                 if (!fileTargets.isEmpty()) {
-                    tasks.submit(() -> addFile(table, input, fileTargets, threads));
+                    tasks.submit(() -> {
+                        try (MemoryReservation _ =
+                                ACCOUNT.reserveBytes(input.file().sizeInBytes())) {
+                            addFile(table, input, fileTargets, threads);
+                        }
+                    });
                 }
             }
             tasks.awaitCompletion();
@@ -152,9 +166,9 @@ record CellAggregator(ArchiveReader reader, WriterPool pool, long maxBytes) {
 
     private InputShape aggregateRows(
             InputShape input, List<Integer> columns, Consumer<Consumer<Batch>> batchSource, List<Target> targets) {
-        MemoryBudget budget = new MemoryBudget(maxBytes);
+        long maxTargetBytes = pool.getBufferBytes() / AGGREGATIONS_PER_BUFFER / targets.size();
         List<FragmentExecutor> executors = targets.stream()
-                .map(target -> createExecutor(target, input, columns, budget))
+                .map(target -> createExecutor(target, input, columns, new MemoryBudget(maxTargetBytes)))
                 .toList();
         List<Consumer<Batch>> sinks =
                 executors.stream().map(FragmentExecutor::createSink).toList();

@@ -31,10 +31,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The files that a grain names are sorted by time. Those of its pages are each sorted by one dimension instead, so a query for one
  * of its values reads one row group for many buckets.
+ *
+ * @param maxOpenBytes bounds the row groups that are open at once; beyond it, the output may have several cells of one key
  */
-record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter> writerFactory, SummaryLimits limits) {
+record CellMerger(
+        ArchiveReader reader,
+        Function<TableDefinition, DataFileWriter> writerFactory,
+        SummaryLimits limits,
+        long maxOpenBytes) {
     /** A table of about this size stays in the processor's cache. */
     private static final int FLUSHED_CELL_COUNT = 1 << 14;
+
+    /** Of a decoded value to its share of the file. */
+    private static final int COMPRESSION_RATIO = 3;
 
     /** Returns new files with the states of {@code files}, except for those at {@code droppedTimes}. */
     List<ArchiveFile> mergeFiles(
@@ -79,12 +88,30 @@ record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter
 
     /** Flushes {@code cells} between two buckets once it has {@code flushedCellCount}, and at the end. */
     private void addFiles(CellTable cells, List<ArchiveFile> files, TimeRanges droppedTimes, long flushedCellCount) {
+        List<ArchiveFile> remainingFiles = files;
+        do {
+            remainingFiles = runMergePass(cells, remainingFiles, droppedTimes, flushedCellCount);
+        } while (!remainingFiles.isEmpty());
+    }
+
+    /** Returns the files that it has skipped, because too many others were open at their first time. */
+    private List<ArchiveFile> runMergePass(
+            CellTable cells, List<ArchiveFile> files, TimeRanges droppedTimes, long flushedCellCount) {
         TableDefinition cellTable = cells.getLayout().createCellTable();
         Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.nextTime));
         files.forEach(file -> cursors.add(new Cursor(reader, cellTable, file)));
+        List<ArchiveFile> skippedFiles = new ArrayList<>();
+        long openBytes = 0;
         long time = Long.MIN_VALUE;
         while (cursors.poll() instanceof Cursor cursor) {
             Futures.checkInterrupted();
+            if (cursor.batch == null) {
+                if (openBytes > 0 && openBytes + cursor.sizeInBytes > maxOpenBytes) {
+                    skippedFiles.add(cursor.file);
+                    continue;
+                }
+                openBytes += cursor.sizeInBytes;
+            }
             if (cursor.nextTime != time && cells.getCellCount() >= flushedCellCount) {
                 cells.flushCells();
             }
@@ -94,9 +121,12 @@ record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter
             }
             if (cursor.findNextTime()) {
                 cursors.add(cursor);
+            } else {
+                openBytes -= cursor.sizeInBytes;
             }
         }
         cells.flushCells();
+        return skippedFiles;
     }
 
     private static List<ArchiveFile> finishFiles(DataFileWriter writer) {
@@ -109,13 +139,19 @@ record CellMerger(ArchiveReader reader, Function<TableDefinition, DataFileWriter
 
     /** Reads a file, which is sorted by time, one row group at a time and from its first use on. */
     private static final class Cursor {
+        private final ArchiveFile file;
+        private final long sizeInBytes;
         private final Supplier<Iterator<FileBatch>> batches;
         private @Nullable Batch batch;
         private int nextRow;
         private long nextTime;
 
         Cursor(ArchiveReader reader, TableDefinition cellTable, ArchiveFile file) {
+            this.file = file;
             List<Integer> columns = listColumns(cellTable);
+            long openRowCount = Math.min(file.rowCount(), DataFileWriter.DAY_ROW_GROUP_SIZE);
+            sizeInBytes = openRowCount * Long.BYTES * columns.size()
+                    + COMPRESSION_RATIO * file.sizeInBytes() * openRowCount / file.rowCount();
             batches = Suppliers.memoize(() -> Iterators.concat(Iterators.transform(
                     reader.listRowGroups(cellTable, file, ScanBounds.ALL).iterator(),
                     rowGroup -> reader.readRowGroup(cellTable, file, rowGroup, columns))));

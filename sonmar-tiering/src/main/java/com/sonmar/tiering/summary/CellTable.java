@@ -1,10 +1,12 @@
 package com.sonmar.tiering.summary;
 
+import com.google.common.collect.MapMaker;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.incremental.summary.CellLayout;
@@ -12,11 +14,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The cells of one grain of a summary, merged in memory. Used by one thread at a time. */
 final class CellTable {
     private static final int SAMPLED_CELL_COUNT = 1 << 14;
+
+    private static final long MAX_TOTAL_BYTES = HeapLimit.SUMMARY_CELLS.getBytes();
+
+    /** A smaller table is not flushed to make room for others. */
+    private static final long MIN_COUNTED_BYTES = MAX_TOTAL_BYTES / 32;
+
+    /** The larger tables of this process. One whose job has failed counts until it is collected. */
+    private static final Map<CellTable, Long> BYTES_BY_TABLE =
+            new MapMaker().weakKeys().makeMap();
 
     private final CellLayout layout;
     private final long bucketMicros;
@@ -24,7 +36,7 @@ final class CellTable {
     private final Consumer<CellTable> output;
     private GroupTable groups;
 
-    /** {@code output} takes the cells at each {@link #flushCells}, and whenever they exceed {@code maxBytes}. */
+    /** {@code output} takes the cells at each {@link #flushCells}, and whenever they exceed {@code maxBytes} or, with all other tables, {@link HeapLimit#SUMMARY_CELLS}. */
     CellTable(CellLayout layout, long bucketMicros, long maxBytes, Consumer<CellTable> output) {
         this.layout = layout;
         this.bucketMicros = bucketMicros;
@@ -47,15 +59,33 @@ final class CellTable {
 
     /** Merges cells of this grain or a finer one. */
     void addCells(Batch cells) {
+        Batches.splitRows(cells).forEach(part -> {
+            mergeCells(part);
+            long sizeInBytes = groups.getSizeInBytes();
+            if (sizeInBytes > MIN_COUNTED_BYTES) {
+                BYTES_BY_TABLE.put(this, sizeInBytes);
+            }
+            if (sizeInBytes > maxBytes || (sizeInBytes > MIN_COUNTED_BYTES && getTotalBytes() > MAX_TOTAL_BYTES)) {
+                flushCells();
+            }
+        });
+    }
+
+    private static long getTotalBytes() {
+        long totalBytes = 0;
+        for (long sizeInBytes : BYTES_BY_TABLE.values()) {
+            totalBytes += sizeInBytes;
+        }
+        return totalBytes;
+    }
+
+    private void mergeCells(Batch cells) {
         long[] starts = new long[cells.rowCount()];
         long[] times = ((LongVector) cells.getColumn(0)).values();
         Arrays.setAll(starts, row -> times[row] - times[row] % bucketMicros);
         List<Vector> columns = new ArrayList<>(cells.columns());
         columns.set(0, LongVector.of(starts));
         groups.mergeStates(new Batch(columns, cells.rowCount()));
-        if (groups.getSizeInBytes() > maxBytes) {
-            flushCells();
-        }
     }
 
     /** Passes the cells to the output, and empties the table. */
@@ -63,16 +93,17 @@ final class CellTable {
         if (getCellCount() > 0) {
             output.accept(this);
             groups = layout.createGroupTable();
+            BYTES_BY_TABLE.remove(this);
         }
     }
 
-    /** Returns the same states in buckets of {@code longerMicros}, a multiple of this table's. */
+    /** Returns the same states in buckets of {@code longerMicros}, a multiple of this table's. The result is no larger than this table. */
     CellTable rollUp(long longerMicros) {
         if (longerMicros == bucketMicros) {
             return this;
         }
-        CellTable coarser = new CellTable(layout, longerMicros, Long.MAX_VALUE, output);
-        Batches.splitRows(groups.getStates()).forEach(coarser::addCells);
+        CellTable coarser = new CellTable(layout, longerMicros, maxBytes, output);
+        Batches.splitRows(groups.getStates()).forEach(coarser::mergeCells);
         return coarser;
     }
 

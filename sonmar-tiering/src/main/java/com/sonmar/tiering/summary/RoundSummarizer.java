@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -54,17 +55,36 @@ public final class RoundSummarizer {
         summaries = index.summaries().stream()
                 .filter(summary -> summary.definition().matchesTable(table))
                 .toList();
-        aggregator = new CellAggregator(reader, pool, pool.getBufferBytes());
+        aggregator = new CellAggregator(reader, pool);
         runUnlessFailed(() -> summaries.forEach(summary -> {
             writers.add(new CellWriter(
                     table,
                     summary,
                     limits.maxBytes() / summaries.size(),
                     cellTable -> new DataFileWriter(
-                            archive.getStore(), locations, cellTable, ArchiveFile.ANY_SHARD, pool.getBufferBytes())));
+                            archive.getStore(),
+                            locations,
+                            cellTable,
+                            ArchiveFile.ANY_SHARD,
+                            pool.getCellBufferBytes())));
             targets.add(new CellAggregator.Target(
                     writers.getLast().getCells(), SummaryTimes.findValidTimes(index, summary)));
         }));
+    }
+
+    /** Runs {@code round}, which calls this object. If such rounds have ended the process, this one computes no cells. */
+    public <T> T runRound(CrashGuard guard, Supplier<T> round) {
+        if (summaries.isEmpty()) {
+            return round.get();
+        }
+        String job = "round-" + table.id();
+        if (guard.isSuspended(job)) {
+            hasFailed = true;
+            LOGGER.warn(
+                    "Table {} is tiered without the cells of its summaries, since this node exited during its last two rounds",
+                    table.name());
+        }
+        return guard.runJob(job, round);
     }
 
     /** Adds rows whose first columns are the table's, on the calling thread. It iterates {@code batches} up to twice. */
@@ -92,7 +112,7 @@ public final class RoundSummarizer {
 
     /** Returns {@code round} with the cells of all its {@code parts}. If one is incomplete it has none, so its commit makes their days invalid. */
     public SnapshotChange.Tiering attachCells(SnapshotChange.Tiering round, List<PartCells> parts) {
-        if (index.summaries().isEmpty() || !parts.stream().allMatch(PartCells::isComplete)) {
+        if (index.summaries().isEmpty() || !parts.stream().allMatch(this::hasAllCells)) {
             return round;
         }
         return round.withSummaries(index.withSummaries(IntStream.range(0, summaries.size())
@@ -100,6 +120,11 @@ public final class RoundSummarizer {
                         summaries.get(summary),
                         Transforms.mapList(parts, part -> part.summaries().get(summary))))
                 .toList()));
+    }
+
+    /** A node that found the index damaged has no summaries, whereas this one may have it cached. */
+    private boolean hasAllCells(PartCells part) {
+        return part.isComplete() && part.summaries().size() == summaries.size();
     }
 
     private static Summary appendFiles(Summary summary, List<Summary> additions) {

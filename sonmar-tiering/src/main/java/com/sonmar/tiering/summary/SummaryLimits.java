@@ -28,7 +28,7 @@ public record SummaryLimits(
     private static final int CELL_BYTES = 256;
 
     public static SummaryLimits create(WriterPool pool, Settings settings) {
-        long maxBytes = pool.getBufferBytes();
+        long maxBytes = pool.getCellBufferBytes();
         return new SummaryLimits(
                 maxBytes,
                 maxBytes / CELL_BYTES * 50,

@@ -19,6 +19,9 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.schema.TableDefinition;
@@ -34,6 +37,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -58,6 +62,8 @@ public final class SummaryMaintainer {
     private final CellAggregator aggregator;
     private final GrainCompactor compactor;
     private final SummaryChooser chooser;
+    private final CrashGuard crashGuard;
+    private boolean isSuspended;
 
     /** A snapshot whose cell files need no compaction; 0 stands for none. */
     private long compactSnapshotId;
@@ -83,16 +89,21 @@ public final class SummaryMaintainer {
             ArchiveCommitter committer,
             ObjectLocations locations,
             TableAccess access,
-            SummaryLimits limits) {
+            SummaryLimits limits,
+            CrashGuard crashGuard) {
+        this.crashGuard = crashGuard;
         this.archive = archive;
         this.committer = committer;
         this.access = access;
         this.limits = limits;
         writerFactory = cellTable -> new DataFileWriter(
-                archive.getStore(), locations, cellTable, ArchiveFile.ANY_SHARD, pool.getBufferBytes());
-        aggregator = new CellAggregator(reader, pool, pool.getBufferBytes());
+                archive.getStore(), locations, cellTable, ArchiveFile.ANY_SHARD, pool.getCellBufferBytes());
+        aggregator = new CellAggregator(reader, pool);
         compactor = new GrainCompactor(
-                new CellMerger(reader, writerFactory, limits), archive.getSummaryStore(), locations, limits);
+                new CellMerger(reader, writerFactory, limits, pool.getCellBufferBytes()),
+                archive.getSummaryStore(),
+                locations,
+                limits);
         chooser = new SummaryChooser(reader, limits);
     }
 
@@ -144,6 +155,29 @@ public final class SummaryMaintainer {
 
     /** Does a bounded amount of each kind of work, and returns whether it has committed any. */
     boolean runStep() {
+        TableEntry head = access.getCachedHead();
+        if (head.getSnapshotId() == compactSnapshotId
+                && !chooser.hasDemands()
+                && !needsCleanup(head)
+                && findDeclaredBackfill(head).isEmpty()) {
+            return false;
+        }
+        // Other views or another heap make it another job.
+        String job = "summaries-%d-%x"
+                .formatted(
+                        head.definition().id(),
+                        Objects.hash(access.listDeclarations().toString(), limits.maxBytes()));
+        boolean wasSuspended = isSuspended;
+        isSuspended = crashGuard.isSuspended(job);
+        if (isSuspended && !wasSuspended) {
+            LOGGER.warn(
+                    "The summaries of table {} are not maintained for a day, or until its materialized views change, since this node exited during their last two steps",
+                    head.definition().name());
+        }
+        return !isSuspended && crashGuard.runJob(job, this::runEachKindOfWork);
+    }
+
+    private boolean runEachKindOfWork() {
         boolean hasWorked = needsCleanup(access.getCachedHead())
                 && access.runOnHead(head -> commitIndex(head, createCleanIndex(head, TimeRanges.NONE)));
         if (access.getCachedHead().getSnapshotId() != compactSnapshotId) {
@@ -188,7 +222,9 @@ public final class SummaryMaintainer {
         return SummaryIndex.of(index.summaries().stream()
                 .filter(summary -> isNeeded(head, summary))
                 .flatMap(summary ->
-                        readUnlessDamaged(table, () -> compactor.removeDays(table, summary, changedDays)).stream())
+                        readUnlessDamaged(
+                                table, () -> runOutsidePool(() -> compactor.removeDays(table, summary, changedDays)))
+                                .stream())
                 .toList());
     }
 
@@ -250,9 +286,18 @@ public final class SummaryMaintainer {
     private <T, R> List<R> runOnHalfOfThreads(List<T> inputs, Function<T, R> job) {
         WriterPool pool = aggregator.pool();
         return pool.getThreadCount() == 1
-                ? Transforms.mapList(inputs, job)
+                ? Transforms.mapList(inputs, input -> runOutsidePool(() -> job.apply(input)))
                 : TaskGroup.mapConcurrently(
                         inputs, pool.getThreadCount() / 2, input -> pool.runJob(() -> job.apply(input)));
+    }
+
+    /** Reserves what a thread of the pool would provide for {@code merge}: its open row groups, and its writer. */
+    private <T> T runOutsidePool(Supplier<T> merge) {
+        try (MemoryReservation _ = MemoryTree.PROCESS
+                .getAccount(MemoryUse.SUMMARIES)
+                .reserveBytes(3 * aggregator.pool().getCellBufferBytes())) {
+            return merge.get();
+        }
     }
 
     private boolean backfillDemands(TableEntry base) {
@@ -336,7 +381,7 @@ public final class SummaryMaintainer {
                             updated,
                             backfills.get(index),
                             writers.get(index),
-                            summary -> compactor.removeDays(table, summary, staleDays));
+                            summary -> runOutsidePool(() -> compactor.removeDays(table, summary, staleDays)));
                 }
             }
             return updated;

@@ -62,6 +62,8 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     Runnable afterHeadRead = () -> {};
 
     private final TableDefinition table;
+    final Path jobDirectory;
+
     private final WriterPool pool = new WriterPool(2);
     private final TaskLease lease;
     private final ObjectLocations locations;
@@ -74,6 +76,7 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
 
     SummaryFixture(Path directory, List<Column> columns, List<Integer> primaryKey, SummaryLimits limits) {
         this.limits = limits;
+        jobDirectory = directory.resolve("running-jobs");
         cluster = new TieringFixture(directory, Map.of("tiering.shared-round-rows", "1"));
         cluster.stopNode("tiering-1");
         archive = cluster.archive;
@@ -87,7 +90,17 @@ final class SummaryFixture implements SummaryMaintainer.TableAccess, AutoCloseab
     }
 
     void restartMaintainer() {
-        maintainer = new SummaryMaintainer(archive, reader, pool, committer, locations, this, limits);
+        maintainer = new SummaryMaintainer(
+                archive, reader, pool, committer, locations, this, limits, new CrashGuard(jobDirectory));
+    }
+
+    CellMerger createMerger(long maxOpenBytes) {
+        return new CellMerger(
+                reader,
+                cellTable -> new DataFileWriter(
+                        archive.getStore(), locations, cellTable, ArchiveFile.ANY_SHARD, pool.getCellBufferBytes()),
+                limits,
+                maxOpenBytes);
     }
 
     SummaryMaintainer getMaintainer() {

@@ -17,6 +17,7 @@ import com.sonmar.archive.summary.Summary;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -24,6 +25,8 @@ import com.sonmar.incremental.summary.CellLayout;
 import com.sonmar.incremental.summary.SummaryTimes;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -88,6 +91,67 @@ class SummaryMaintainerTest {
         assertThat(getSummary().grains().getFirst().files()).containsAll(firstFiles);
         assertThat(findValidTimes().findMinTime()).isLessThan(firstTimes.findMinTime());
         finishMaintenance();
+    }
+
+    @Test
+    void stepThatHasEndedTheProcessTwiceIsSuspendedUntilTheViewsChange() throws IOException {
+        exitDuringStep();
+        exitDuringStep();
+
+        assertThat(fixture.getMaintainer().runStep()).isFalse();
+        assertThat(fixture.loadIndex().summaries()).isEmpty();
+
+        fixture.declareSummary(MINUTE, List.of(), List.of(2));
+        assertThat(fixture.getMaintainer().runStep()).isTrue();
+    }
+
+    @Test
+    void completedStepForgetsAnExit() throws IOException {
+        exitDuringStep();
+        assertThat(fixture.getMaintainer().runStep()).isTrue();
+        exitDuringStep();
+
+        finishMaintenance();
+    }
+
+    /** Restarts the maintainer with the file that its job has while it runs. */
+    private void exitDuringStep() throws IOException {
+        Path savedDirectory = fixture.jobDirectory.resolveSibling("saved-jobs");
+        fixture.beforeCommit = () -> {
+            assertThat(fixture.jobDirectory.toFile().renameTo(savedDirectory.toFile()))
+                    .isTrue();
+            throw new CrashException();
+        };
+        assertThatThrownBy(fixture.getMaintainer()::runStep).isInstanceOf(CrashException.class);
+        Files.move(savedDirectory, fixture.jobDirectory);
+        fixture.beforeCommit = () -> {};
+        fixture.restartMaintainer();
+    }
+
+    @Test
+    void mergeWithRoomForOneOpenFileKeepsAllStates() {
+        finishMaintenance();
+        for (int round = 0; round < 3; round++) {
+            fixture.tierRows(drawRows(500, DAY_COUNT - 1, DAY_COUNT));
+        }
+        Summary summary = getSummary();
+        Summary.Grain grain = summary.grains().getFirst();
+        CellLayout layout = new CellLayout(fixture.getCachedHead().definition(), summary.definition());
+
+        List<ArchiveFile> outputs =
+                fixture.createMerger(1).mergeFiles(layout, grain.bucketMicros(), grain.files(), TimeRanges.NONE);
+
+        List<ArchiveFile> mergedOutputs = fixture.createMerger(Long.MAX_VALUE)
+                .mergeFiles(layout, grain.bucketMicros(), grain.files(), TimeRanges.NONE);
+        assertThat(Summary.Totals.ofFiles(outputs).cellCount())
+                .isGreaterThan(Summary.Totals.ofFiles(mergedOutputs).cellCount());
+        fixture.commitChange(new SnapshotChange.Summaries(fixture.loadIndex()
+                .withSummaries(List.of(summary.withCells(
+                        summary.times(),
+                        Transforms.mapList(
+                                summary.grains(),
+                                other -> other.equals(grain) ? grain.replaceFiles(grain.files(), outputs) : other))))));
+        checkCells();
     }
 
     @Test
@@ -226,14 +290,16 @@ class SummaryMaintainerTest {
         }
     }
 
-    @Test
-    void roundHasNoCellsIfOneOfItsPartsLacksThem() {
+    /** A part that is complete without summaries comes from a node that found the index damaged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roundHasNoCellsIfOneOfItsPartsLacksThem(boolean isComplete) {
         finishMaintenance();
         SnapshotChange.Tiering round = fixture.createRound(fixture.writeRows(List.of(drawRows(50, 3, 1))));
         RoundSummarizer summarizer = fixture.createSummarizer(fixture.getCachedHead());
 
         fixture.commitChange(summarizer.attachCells(
-                round, List.of(summarizer.finishCells(), new RoundSummarizer.PartCells(false, List.of()))));
+                round, List.of(summarizer.finishCells(), new RoundSummarizer.PartCells(isComplete, List.of()))));
 
         assertThat(findValidTimes().contains(START + 3 * DAY)).isFalse();
         checkCells();
