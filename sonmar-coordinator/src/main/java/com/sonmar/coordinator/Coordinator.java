@@ -1,5 +1,8 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.execution.memory.PoolExhaustedException;
+import com.sonmar.common.error.SqlState;
+import java.util.function.Function;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
@@ -138,8 +141,17 @@ public final class Coordinator implements AutoCloseable {
         boolean hidesCounts = Plans.hidesRows(plan);
         try (UserLimits.Usage usage = userLimits.new Usage(options.userName(), hidesCounts);
                 QueryStatistics.Call call = statistics.new Call(options, hidesCounts)) {
-            return cpuThrottle.runQuery(
-                    () -> memory.runQuery(budget -> runAttempt(plan, cut, options, budget, usage, call)));
+            Function<QueryOptions, BatchStream> query = used -> cpuThrottle.runQuery(
+ () -> memory.runQuery(budget -> runAttempt(plan, cut, used, budget, usage, call)));
+ try {
+   return query.apply(options);
+ } catch (SonmarException e) {
+   if (e.getState() != SqlState.OUT_OF_MEMORY || e instanceof PoolExhaustedException || !call.hasUsedCache()) {
+      throw e;
+   }
+   // The rows of a cache have to fit in memory, while the ordinary plan spills.
+   return query.apply(new QueryOptions(options.userName(), options.timeZone(), false, options.statement()));
+ }
         }
     }
 

@@ -141,7 +141,7 @@ record CutFragmentRunner(
     public Optional<MirrorRefresh> refreshMirror(Fragment fragment) {
         List<CacheResult> replies = new ArrayList<>();
         return views.findPlacementKey(PrecomputedBounds.rewriteJoins(fragment))
-                .flatMap(shape -> views.getMirrors().refreshMirror(fragment, shape, cursors -> {
+                .flatMap(shape -> views.getMirrors().refreshMirror(fragment, shape, budget::reserveTransientBytes, cursors -> {
                     replies.add(runOnCache(getPlannedTable(fragment.table()), fragment, cursors));
                     if (replies.getLast().getOutcome() == CacheOutcome.FIRST_EXECUTION) {
                         newShapes.add(shape);

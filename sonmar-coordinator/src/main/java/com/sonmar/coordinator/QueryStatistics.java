@@ -72,6 +72,7 @@ public final class QueryStatistics {
         private @Nullable String scanReason;
         private boolean hasSucceeded;
         private boolean hasNewView;
+private boolean hasUsedCache;
 
         /** With {@code hidesCounts}, the call counts no rows or groups. */
         Call(QueryOptions options, boolean hidesCounts) {
@@ -81,7 +82,7 @@ public final class QueryStatistics {
 
         synchronized void recordStage(CacheUse cacheUse, ReadCounts counts) {
             long rowCount = hidesCounts ? 0 : counts.archiveRowCount() + counts.tailRowCount();
-            readRowCount += rowCount;
+            readRowCount += rowCount; hasUsedCache |= cacheUse.isUsed();
             hasNewView |= cacheUse.kind() == CacheUse.Kind.NEW_VIEW;
             if (!cacheUse.isUsed() && rowCount > largestScanRowCount) {
                 largestScanRowCount = rowCount;
@@ -93,7 +94,9 @@ public final class QueryStatistics {
             viewGroupCount += hidesCounts ? 0 : groupCount;
         }
 
-        synchronized void recordSuccess() {
+        synchronized boolean hasUsedCache() { return hasUsedCache; }
+
+synchronized void recordSuccess() {
             hasSucceeded = true;
         }
 

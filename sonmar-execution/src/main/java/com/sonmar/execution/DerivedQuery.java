@@ -1,5 +1,11 @@
 package com.sonmar.execution;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.util.function.Consumer;
+import java.time.Duration;
+import com.sonmar.execution.memory.PoolExhaustedException;
+import com.sonmar.execution.memory.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -48,6 +54,12 @@ record DerivedQuery(
         List<Batch> constants,
         int driverKeyCount,
         PipelineRunner runner) {
+    /** A table that grows holds its old and its new arrays at once. */
+    private static final int TABLE_COPY_COUNT = 2;
+
+    /** How long the ordinary plan answers a panel whose state has exceeded the memory limit of a query. */
+    private static final Duration REFUSAL_PERIOD = Duration.ofMinutes(1);
+
     private static final Expression PLACEHOLDER = new Expression.Parameter(0, DataType.BOOLEAN);
 
     /** What the states of one panel share. The plan has a placeholder for each moving condition, and for each other moving time. */
@@ -69,6 +81,8 @@ record DerivedQuery(
 
         @Nullable
         RetractableTable table;
+
+        volatile long refusalEndNanos = System.nanoTime();
     }
 
     /**
@@ -86,13 +100,23 @@ record DerivedQuery(
                                         && !RowRestriction.isLeakproof(node)));
     }
 
-    /** Returns the keys and the results of the plan's groups, or at least of those within {@code limit}. */
+    /**
+     * Returns the keys and the results of the plan's groups, or at least of those within {@code limit}. Throws SQLSTATE 53200 if the
+     * query's budget has no room for them or for the state.
+     */
     Batch computeResults(ViewMirrors mirrors, FragmentOutput.@Nullable GroupLimit limit) {
-        Batch states = computeStates(mirrors, limit);
+        try (MemoryBudget phase = runner.getBudget().createPhase()) {
+            DerivedQuery query = new DerivedQuery(plan, inputs, constants, driverKeyCount, runner.withBudget(phase));
+            return query.finishStates(query.computeStates(mirrors, limit));
+        }
+    }
+
+    private Batch finishStates(Batch states) {
         if (ValueSummary.isSupported(plan.aggregation())) {
             return states;
         }
-        GroupTable groups = new GroupTable(
+        reserveBytes(TABLE_COPY_COUNT * states.getSizeInBytes());
+ GroupTable groups = new GroupTable(
                 ColumnMapping.getTypes(plan.aggregation().groupKeys()),
                 plan.aggregation().aggregates());
         groups.mergeStates(states);
@@ -119,18 +143,41 @@ record DerivedQuery(
                         Transforms.mapList(
                                 constants, rows -> Hashing.sha256().hashBytes(BatchCodec.encodeTransient(rows)))));
         State state = mirrors.getOrCreateState(key, State.class, State::new);
-        try {
-            state.lock.lockInterruptibly();
+        checkNotRefused(state);
+ try { state.lock.lockInterruptibly();
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         }
         try {
-            Batch states = advanceState(state, version, limit);
+            checkNotRefused(state);
+ Batch states = advanceState(state, version, limit);
             mirrors.recordStateSize(key, state, requireNonNull(state.table).getSizeInBytes());
             return states;
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.OUT_OF_MEMORY && !(e instanceof PoolExhaustedException) && !isRefused(state)) {
+                state.refusalEndNanos = System.nanoTime() + REFUSAL_PERIOD.toNanos();
+                state.version = null;
+                state.table = null;
+                mirrors.recordStateSize(key, state, 0);
+            }
+            throw e;
         } finally {
             state.lock.unlock();
         }
+    }
+
+    private static boolean isRefused(State state) {
+        return System.nanoTime() - state.refusalEndNanos < 0;
+    }
+
+    private static void checkNotRefused(State state) {
+        if (isRefused(state)) {
+            throw SqlState.OUT_OF_MEMORY.toException("the panel's state has exceeded the memory limit of a query");
+        }
+    }
+
+    private void reserveBytes(long sizeInBytes) {
+        runner.getBudget().createReservation().resize(sizeInBytes);
     }
 
     private Batch advanceState(State state, StateVersion version, FragmentOutput.@Nullable GroupLimit limit) {
@@ -143,17 +190,28 @@ record DerivedQuery(
                         instanceof Delta(List<Batch> added, List<Batch> removed)) {
             state.version = null;
             if (table.applyDelta(added, removed)
-                    && table.computeOriginalStates(limit).orElse(null) instanceof Batch states) {
+                    && TABLE_COPY_COUNT * table.getSizeInBytes() <= runner.getBudget().getLimitBytes()
+                    && table.computeOriginalStates(limit, this::reserveBytes).orElse(null) instanceof Batch states) {
                 state.version = version;
                 return states;
             }
         }
-        table = new RetractableAggregation(plan.aggregation()).createTable();
-        evaluateGroups(version, inputs.getFirst().version().filterRows(Expressions.TRUE))
-                .forEach(table::addStates);
+        table = createTable(version);
+        Batch states = table.computeOriginalStates(limit, this::reserveBytes).orElseThrow();
         state.table = table;
         state.version = version;
-        return table.computeOriginalStates(limit).orElseThrow();
+        return states;
+    }
+
+    private RetractableTable createTable(StateVersion version) {
+        RetractableTable table = new RetractableAggregation(plan.aggregation()).createTable();
+        MemoryBudget.Reservation memory = runner.getBudget().createReservation();
+        evaluateGroups(version, inputs.getFirst().version().filterRows(Expressions.TRUE), states -> {
+            table.addStates(states);
+            memory.resize(TABLE_COPY_COUNT * table.getSizeInBytes());
+        });
+        memory.resize(table.getSizeInBytes());
+        return table;
     }
 
     private record Delta(List<Batch> added, List<Batch> removed) {}
@@ -170,7 +228,7 @@ record DerivedQuery(
             Batch removed = findRows(previous, 0, plan.partitionKeys(), partitions);
             return removed.rowCount() > inputs.getFirst().version().rowCount() - added.rowCount()
                     ? Optional.empty()
-                    : Optional.of(new Delta(evaluateGroups(version, added), evaluateGroups(previous, removed)));
+                    : Optional.of(new Delta(collectStates(version, added), collectStates(previous, removed)));
         } catch (ViewMirror.ExpiredVersionException _) {
             return Optional.empty();
         }
@@ -201,11 +259,22 @@ record DerivedQuery(
         return Batch.concatenate(driver.mirror().getTypes(), groups);
     }
 
-    /** Returns the retractable states to which the driver's {@code groups} contribute at {@code version}. */
-    private List<Batch> evaluateGroups(StateVersion version, Batch groups) {
+    /** The reservation also covers the groups that the states add to a table. */
+    private List<Batch> collectStates(StateVersion version, Batch groups) {
+        List<Batch> batches = new ArrayList<>();
+        evaluateGroups(version, groups, states -> {
+            reserveBytes(TABLE_COPY_COUNT * states.getSizeInBytes());
+            batches.add(states);
+        });
+        return batches;
+    }
+
+    /** Passes to {@code output}, one batch at a time, the retractable states to which the driver's {@code groups} contribute at {@code version}. */
+    private void evaluateGroups(StateVersion version, Batch groups, Consumer<Batch> output) {
         if (groups.rowCount() == 0) {
-            return List.of();
+            return;
         }
+        reserveBytes(groups.getSizeInBytes());
         Pipeline pipeline = inputs.getFirst().readGroups(groups, runner);
         List<Expression> columns = new ArrayList<>(pipeline.outputs());
         for (DerivedPlan.Step step : version.plan.steps()) {
@@ -223,20 +292,19 @@ record DerivedQuery(
             }
         }
         List<Expression> outputs =
-                Plans.rewriteAll(version.plan.outputs(), output -> Expressions.substituteColumns(output, columns));
+                Plans.rewriteAll(version.plan.outputs(), expression -> Expressions.substituteColumns(expression, columns));
         boolean readsStates = outputs.size() > plan.rollup().getColumnCount();
-        Queue<Batch> states = new ConcurrentLinkedQueue<>();
+        Object lock = new Object();
         runner.readRows(
                 PipelineRelation.of(pipeline),
                 _ -> outputs,
-                rows -> states.add(plan.rollup()
+                rows -> { Batch states = plan.rollup()
                         .computeStates(
                                 rows,
                                 readsStates
                                         ? selectGroups(groups, (LongVector)
                                                 rows.columns().getLast())
-                                        : groups)));
-        return List.copyOf(states);
+                                        : groups); synchronized (lock) { output.accept(states); } });
     }
 
     private Batch readSide(StateVersion version, DerivedPlan.Side side, Batch driverGroups) {

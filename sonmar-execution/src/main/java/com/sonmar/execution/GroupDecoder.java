@@ -60,7 +60,7 @@ sealed interface GroupDecoder {
         @Override
         public PlanNode decodeRows(
                 RetractableAggregation aggregation, Batch states, List<DataType> types, MemoryBudget budget) {
-            return SubplanRunner.createLeaf(view.expandRows(aggregation.computeResults(states)), types);
+            return SubplanRunner.createLeaf(view.expandRows(aggregation.computeResults(states), budget), types);
         }
     }
 

@@ -1,5 +1,7 @@
 package com.sonmar.execution;
 
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -44,7 +46,12 @@ record MirroredInput(ViewMirror.Version version, MirrorReader reader, SubplanRun
     Batch readRows(Batch states, PipelineRunner runner) {
         Pipeline rows = readGroups(states, runner);
         List<Batch> batches = new ArrayList<>();
-        runner.runBranches(PipelineRelation.of(rows), _ -> new FragmentOutput.Rows(rows.outputs()), batches::add);
-        return Batch.concatenate(ColumnMapping.getTypes(rows.outputs()), batches);
+        try (MemoryBudget.Reservation memory = runner.getBudget().createReservation()) {
+ runner.runBranches(PipelineRelation.of(rows), _ -> new FragmentOutput.Rows(rows.outputs()), batch -> {
+   memory.grow(2 * Batches.getFlatSizeInBytes(batch));
+   batches.add(batch);
+ });
+ }
+ return runner.retainRows(Batch.concatenate(ColumnMapping.getTypes(rows.outputs()), batches));
     }
 }

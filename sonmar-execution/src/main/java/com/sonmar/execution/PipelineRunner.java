@@ -51,10 +51,7 @@ final class PipelineRunner {
     private static final FragmentOutput COUNT_OUTPUT =
             new FragmentOutput.PartialAggregate(List.of(), List.of(AggregateExecutor.COUNT_ROWS), null);
     private static final int MIN_INLINE_OUTPUTS_PER_LIMIT = 8;
-    private static final int MIN_LONG_VALUE_BYTES = 256 << 10;
-
-    /** How many unreserved copies of one value exist at once while a query groups or joins by it. */
-    private static final long TRANSIENT_COPY_COUNT = 8;
+    
 
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
@@ -384,13 +381,10 @@ final class PipelineRunner {
         PrunedPipeline pruned = PrunedPipeline.create(pipeline, output);
         FragmentExecutor executor =
                 new FragmentExecutor(pruned.stages(), pruned.output(), context, budget, earlyOutput);
-        if (pipeline.source() instanceof Source.Local local) {
-            return runLocally(executor, local, pruned, isInSourceOrder(local, output));
+        WorkingMemory memory = new WorkingMemory(pruned, budget);
+if (pipeline.source() instanceof Source.Local local) { return runLocally(executor, memory, local, pruned, isInSourceOrder(local, output));
         }
-        ((Source.Streamed) pipeline.source()).producer().readRows(pruned.sourceColumns(), batch -> {
-            reserveLongValueCopies(batch);
-            executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch)));
-        });
+        ((Source.Streamed) pipeline.source()).producer().readRows(pruned.sourceColumns(), batch -> memory.runStep(batch, () -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch)))));
         return executor.finish(Runnable::run);
     }
 
@@ -413,30 +407,16 @@ final class PipelineRunner {
                 : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
     }
 
-    /** Operators bound their memory by splitting and spilling batches, which does not help with one long value. */
-    private void reserveLongValueCopies(Batch batch) {
-        int maxLength = 0;
-        for (Vector column : batch.columns()) {
-            if (column instanceof BinaryVector values && values.data().length >= MIN_LONG_VALUE_BYTES) {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    maxLength = Math.max(maxLength, values.getEnd(row) - values.getStart(row));
-                }
-            }
-        }
-        if (maxLength >= MIN_LONG_VALUE_BYTES) {
-            budget.reserveTransientBytes(TRANSIENT_COPY_COUNT * maxLength);
-        }
-    }
+    
 
     private BatchStream runLocally(
-            FragmentExecutor executor, Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
+            FragmentExecutor executor, WorkingMemory memory, Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
         Consumer<Batch> sink = executor.createSink();
         long rowNumber = 0;
         try (BatchStream stream = source.rows().get()) {
             for (Batch batch = stream.readNext(); batch != null; batch = stream.readNext()) {
                 Batch rows = Batches.appendRowNumbers(batch, rowNumber).selectColumns(pruned.sourceColumns());
-                reserveLongValueCopies(rows);
-                sink.accept(rows);
+                memory.runStep(rows, () -> sink.accept(rows));
                 rowNumber += batch.rowCount();
                 if (isInSourceOrder && executor.isLimitReached()) {
                     break;

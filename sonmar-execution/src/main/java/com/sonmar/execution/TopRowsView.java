@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.sonmar.execution.memory.MemoryBudget;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
@@ -98,12 +99,11 @@ record TopRowsView(
                 null);
     }
 
-    /** Returns the rows in {@code groups}, which have the keys and the result of the aggregation, with the columns of {@link #sort}. */
-    Batch expandRows(Batch groups) {
+    /** Returns the rows in {@code groups}, which have the keys and the result of the aggregation, with the columns of {@link #sort}. They stay reserved in {@code budget}. */
+    Batch expandRows(Batch groups, MemoryBudget budget) {
         List<Integer> columns = Lists.concatenate(partitionColumns, Transforms.mapList(order, SortKey::column));
         return createFunction(Plans.getColumns(sort), false)
-                .expandRows(groups)
-                .selectColumns(IntStream.range(0, sort.getOutputTypes().size())
+                .expandRows(groups, budget.createReservation()).selectColumns(IntStream.range(0, sort.getOutputTypes().size())
                         .mapToObj(columns::lastIndexOf)
                         .toList());
     }
@@ -128,7 +128,7 @@ record TopRowsView(
     }
 
     private PlanNode createLeaf(Batch groups, PipelineRunner runner) {
-        return SubplanRunner.createLeaf(runner.retainRows(expandRows(groups)), sort.getOutputTypes());
+        return SubplanRunner.createLeaf(expandRows(groups, runner.getBudget()), sort.getOutputTypes());
     }
 
     private TopRows createFunction(List<Expression> sortColumns, boolean keepsNewestRows) {

@@ -98,14 +98,14 @@ public final class Planner {
                 new BoundStatement.Query(
                         LiteralSlots.bindLiterals(query.plan(), shape),
                         query.columns(),
-                        query.parameters(),
+                        LiteralSlots.bindLiterals(query.parameters(), shape),
                         statement.cutHint());
             case BoundStatement.Update update ->
                 new BoundStatement.Update(
-                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), null, update.parameters());
+                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), null, LiteralSlots.bindLiterals(update.parameters(), shape));
             case BoundStatement.Delete delete ->
                 new BoundStatement.Delete(
-                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), null, delete.parameters());
+                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), null, LiteralSlots.bindLiterals(delete.parameters(), shape));
             default -> throw new IllegalStateException("a statement of kind " + statement.kind() + " has a shape");
         };
     }

@@ -1,5 +1,6 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.execution.memory.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +37,11 @@ public record TopRows(
         List<Expression> columns, List<SortKey> order, int rankColumnCount, RankLimit limit, long keptRank) {
     /** The call's constant arguments, which precede the columns. */
     private static final int PARAMETER_COUNT = 4;
+
+    /** A builder that grows holds its old and its new arrays at once. */
+    private static final int BUILDER_COPY_COUNT = 3;
+
+    private static final int RESERVATION_STEP_BYTES = 64 << 10;
 
     public static boolean isSupported(DataType type) {
         return OrderedBytes.isSupported(type);
@@ -77,8 +83,14 @@ public record TopRows(
                         .toList());
     }
 
-    /** Returns the rows in {@code groups}, whose last column is this aggregate's result: the other columns, and then {@link #columns}. */
-    public Batch expandRows(Batch groups) {
+    /**
+     * Returns the rows in {@code groups}, whose last column is this aggregate's result: the other columns, and then {@link #columns}.
+     * Equal rows are stored once, so the result may be far larger than {@code groups}. {@code memory} grows before it does.
+     */
+    public Batch expandRows(Batch groups, MemoryBudget.Reservation memory) {
+        Batch keys = Batches.sliceColumns(groups, 0, groups.columns().size() - 1);
+        long fixedRowBytes = Batches.getFlatSizeInBytes(keys) / Math.max(1, keys.rowCount()) + (long) Long.BYTES * columns.size();
+        long[] estimatedBytes = {0};
         BinaryVector results = (BinaryVector) groups.columns().getLast();
         List<VectorBuilder> outputs =
                 Transforms.mapList(columns, column -> new VectorBuilder(column.type(), groups.rowCount()));
@@ -94,16 +106,18 @@ public record TopRows(
                     (row, count) -> {
                         long usedCount =
                                 limit.ranking() == Ranking.ROW_NUMBER ? Math.min(count, limit.maxRank()) : count;
-                        for (long copy = 0; copy < usedCount; copy++) {
+                        estimatedBytes[0] += BUILDER_COPY_COUNT * usedCount * (fixedRowBytes + row.length);
+ if (estimatedBytes[0] > memory.getSizeInBytes() + RESERVATION_STEP_BYTES) { memory.resize(estimatedBytes[0]); }
+ for (long copy = 0; copy < usedCount; copy++) {
                             decodeRow(ByteBuffer.wrap(row), outputs);
                             rowGroups.add(rowGroup);
                         }
                     });
         }
         int[] rows = rowGroups.build().toArray();
-        return Batches.appendColumns(
-                Batches.sliceColumns(groups, 0, groups.columns().size() - 1).select(rows, rows.length),
-                new Batch(Transforms.mapList(outputs, VectorBuilder::build), rows.length));
+        Batch expanded = Batches.appendColumns(keys.select(rows, rows.length), new Batch(Transforms.mapList(outputs, VectorBuilder::build), rows.length));
+ memory.resize(Batches.getFlatSizeInBytes(expanded));
+ return expanded;
     }
 
     /** Adds {@code rows}, which have the values of {@link #columns}, to the {@link CountedTopRows} of {@code accumulator}. */

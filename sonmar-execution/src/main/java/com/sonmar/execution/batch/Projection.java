@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /** Compiled expressions that turn a batch into a batch. Thread-safe. */
 public final class Projection {
-    private static final long MAX_OUTPUT_BYTES = 8 << 20;
+    public static final long MAX_OUTPUT_BYTES = 8 << 20;
 
     /** Beyond this size of its computed columns, a batch is split before another one is computed. */
     private static final long MAX_COMPUTED_BYTES = 4 << 20;

@@ -27,7 +27,7 @@ public final class MemoryBudget implements AutoCloseable {
     private MemoryPool.Share share;
     private long reservedBytes;
 
-    /** What {@link #reserveTransientBytes} has added to the pool's shared bytes. */
+    /** What {@link #reserveTransientBytes} has added to this budget's share of the pool. */
     private long transientBytes;
 
     private @Nullable SpillFile spillFile;
@@ -115,14 +115,10 @@ public final class MemoryBudget implements AutoCloseable {
         }
         synchronized (lock) {
             long additionalBytes = sizeInBytes - transientBytes;
-            if (ticket == null
-                    || additionalBytes <= 0
-                    || share == MemoryPool.Share.EXCLUSIVE
-                    || pool.isSmall(sizeInBytes)) {
+            if (ticket == null || additionalBytes <= 0 || share == MemoryPool.Share.EXCLUSIVE) {
                 return;
             }
-            checkOpen();
-            moveToShare(MemoryPool.Share.SHARED);
+            checkOpen(); if (!pool.isSmall(sizeInBytes)) { moveToShare(MemoryPool.Share.SHARED); }
             if (pool.isContended(share, additionalBytes)) {
                 becomeExclusive(ticket);
             } else {
@@ -134,7 +130,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     void releaseTransientBytes() {
         synchronized (lock) {
-            pool.addBytes(MemoryPool.Share.SHARED, -transientBytes);
+            pool.addBytes(share, -transientBytes);
             transientBytes = 0;
         }
     }
@@ -192,9 +188,7 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private void moveToShare(MemoryPool.Share newShare) {
-        pool.addBytes(share, -reservedBytes);
-        share = newShare;
-        pool.addBytes(share, reservedBytes);
+        pool.addBytes(share, -reservedBytes - transientBytes); share = newShare; pool.addBytes(share, reservedBytes + transientBytes);
     }
 
     private void becomeExclusive(LargeQueryQueue.Ticket queueTicket) {

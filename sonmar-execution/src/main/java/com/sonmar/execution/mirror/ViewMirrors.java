@@ -1,5 +1,6 @@
 package com.sonmar.execution.mirror;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -62,10 +63,11 @@ public final class ViewMirrors {
      * Returns the version of a mirror that has the groups of {@code fragment}, or nothing unless a view has them and they fit.
      *
      * @param shape equal for all refreshes of one view
+     * @param reserver receives the estimated size of a new mirror before it is built, and may throw
      * @param reader returns the {@link GroupChanges#toBatches} of the view from one of the cursors, if it can
      */
     public Optional<ViewMirror.Version> refreshMirror(
-            Fragment fragment, int shape, Function<List<ChangeCursor>, Optional<List<Batch>>> reader) {
+            Fragment fragment, int shape, LongConsumer reserver, Function<List<ChangeCursor>, Optional<List<Batch>>> reader) {
         Map<ChangeCursor, ViewMirror.Version> starts = new LinkedHashMap<>();
         for (long tableId : Objects.requireNonNullElse(tableIdsByShape.getIfPresent(shape), List.<Long>of())) {
             if (entries.findValue(tableId) instanceof ViewMirror mirror) {
@@ -98,7 +100,8 @@ public final class ViewMirrors {
         if (estimatedBytes > MAX_FREE_FRACTION * maxBytes) {
             return Optional.empty();
         }
-        // A mirror that is not admitted serves only this query.
+        reserver.accept(estimatedBytes);
+// A mirror that is not admitted serves only this query.
         ViewMirror mirror = new ViewMirror(
                 nextMirrorId.incrementAndGet(),
                 aggregation,

@@ -101,7 +101,7 @@ class ViewMirrorsTest {
                 FRAGMENT.table(), FRAGMENT.columns(), ScanBounds.ALL, FRAGMENT.context(), List.of(), output);
         Batch states = Batch.of(LongVector.of(1), LongVector.of(1), LongVector.of(1), LongVector.of(1));
         GroupChanges allGroups = new GroupChanges(null, new ChangeCursor(1, 0), states);
-        ViewMirror.Version start = mirrors.refreshMirror(fragment, 0, _ -> Optional.of(allGroups.toBatches()))
+        ViewMirror.Version start = mirrors.refreshMirror(fragment, 0, _ -> {}, _ -> Optional.of(allGroups.toBatches()))
                 .orElseThrow();
         GroupChanges malformed =
                 new GroupChanges(start.cursor(), new ChangeCursor(1, 1), states.selectColumns(List.of(0, 1, 2)));
@@ -111,7 +111,7 @@ class ViewMirrorsTest {
 
         ViewMirror.Version next = mirrors.refreshMirror(
                         fragment,
-                        0,
+                        0, _ -> {},
                         cursors -> Optional.of((cursors.isEmpty()
                                         ? allGroups
                                         : new GroupChanges(
@@ -127,16 +127,16 @@ class ViewMirrorsTest {
     void largeMirrorDisplacesNoActiveOne() {
         ViewMirrors small = new ViewMirrors(2 << 20);
         table.addStates(toStates(LongStream.range(0, KEY_COUNT).boxed().toList()));
-        assertThat(small.refreshMirror(FRAGMENT, 1, this::readChanges)).isPresent();
+        assertThat(small.refreshMirror(FRAGMENT, 1, _ -> {}, this::readChanges)).isPresent();
         small.recordStateSize("state", "", 1 << 20);
 
-        assertThat(small.refreshMirror(FRAGMENT, 2, this::readChanges))
+        assertThat(small.refreshMirror(FRAGMENT, 2, _ -> {}, this::readChanges))
                 .as("the query that finds no room")
                 .isPresent();
-        assertThat(small.refreshMirror(FRAGMENT, 2, this::readChanges))
+        assertThat(small.refreshMirror(FRAGMENT, 2, _ -> {}, this::readChanges))
                 .as("the next query")
                 .isEmpty();
-        assertThat(small.refreshMirror(FRAGMENT, 1, this::readChanges))
+        assertThat(small.refreshMirror(FRAGMENT, 1, _ -> {}, this::readChanges))
                 .as("the admitted mirror")
                 .isPresent();
     }
@@ -148,7 +148,7 @@ class ViewMirrorsTest {
                 .map(entry -> List.of(getFirstKey(entry.getElement()), entry.getElement(), (long) entry.getCount()))
                 .collect(Collectors.toSet());
         try {
-            mirrors.refreshMirror(FRAGMENT, 0, cursors -> {
+            mirrors.refreshMirror(FRAGMENT, 0, _ -> {}, cursors -> {
                         Optional<List<Batch>> reply = readChanges(cursors);
                         if (laterRefreshCount > 0) {
                             refreshMirror(random, laterRefreshCount - 1);

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import java.util.function.Predicate;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.sonmar.archive.SnapshotTotals;
@@ -30,7 +31,10 @@ final class CatalogMapBuilder {
     private static final Map<DataType, String> TYPE_SYNONYMS =
             Map.of(DataType.INTEGER, "int", DataType.NUMERIC, "decimal", DataType.DOUBLE, "float");
 
-    private final CatalogSnapshot snapshot;
+    /** The tree's node, the two strings, and their positions in the array. */
+private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+private final CatalogSnapshot snapshot;
     private final Map<ByteString, ByteString> entries = new TreeMap<>();
 
     CatalogMapBuilder(CatalogSnapshot snapshot) {
@@ -40,7 +44,7 @@ final class CatalogMapBuilder {
     /** A relation or an index. */
     private record ClassName(long oid, String schema, String name, boolean isVisible) {}
 
-    Value buildValue(CatalogMap map) {
+    Value buildValue(CatalogMap map, Predicate<Account> isIncluded) {
         switch (map) {
             case RELATION_OIDS ->
                 streamClassNames().forEach(name -> {
@@ -71,7 +75,7 @@ final class CatalogMapBuilder {
                 snapshot.streamKeyedTables().forEach(this::putKeyDefinitions);
             }
             case PRIVILEGES ->
-                snapshot.streamGrants()
+                snapshot.streamGrants(isIncluded)
                         .forEach(grant -> putEntry(
                                 ObjectIds.forUser(grant.user().id()) + "/"
                                         + grant.relation().oid(),
@@ -85,13 +89,13 @@ final class CatalogMapBuilder {
                                 .collect(Collectors.joining("\n")));
                 putEntry("temporary", path.temporaryName());
             }
-            case MEMBERSHIPS -> snapshot.listPermissions().forEach(this::putMemberships);
-            case SCHEMA_PRIVILEGES -> snapshot.listPermissions().forEach(this::putSchemaPrivileges);
+            case MEMBERSHIPS -> snapshot.listPermissions(isIncluded).forEach(this::putMemberships);
+            case SCHEMA_PRIVILEGES -> snapshot.listPermissions(isIncluded).forEach(this::putSchemaPrivileges);
             case COLUMN_PRIVILEGES -> {
                 List<CatalogRelation> relations = snapshot.streamRelations()
                         .filter(relation -> relation.isTable() || relation.view() != null)
                         .toList();
-                snapshot.listPermissions()
+                snapshot.listPermissions(isIncluded)
                         .forEach(permissions ->
                                 relations.forEach(relation -> putColumnPrivileges(permissions, relation)));
             }
@@ -203,7 +207,10 @@ final class CatalogMapBuilder {
 
     private void putEntry(Object key, @Nullable Object value) {
         if (value != null) {
-            entries.put(ByteString.ofUtf8(key.toString()), ByteString.ofUtf8(value.toString()));
+            ByteString keyText = ByteString.ofUtf8(key.toString());
+ ByteString valueText = ByteString.ofUtf8(value.toString());
+ snapshot.context().reserveBytes(ENTRY_OVERHEAD_BYTES + keyText.bytes().length + valueText.bytes().length);
+ entries.put(keyText, valueText);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.sonmar.archive.Archive;
@@ -133,12 +134,11 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
         return oidsByName;
     }
 
-    /** Returns the permissions of each role. A policy may test them, so they are the latest, and not those of the cut. */
-    List<Permissions> listPermissions() {
-        Catalog latest = context.getPermissions().catalog();
+    /** Returns the permissions of the selected roles. A policy may test them, so they are the latest, and not those of the cut. */
+    List<Permissions> listPermissions(Predicate<Account> isIncluded) { Catalog latest = context.getPermissions().catalog();
         return new Roles(latest)
                 .listRoles().stream()
-                        .map(role -> Permissions.forRole(role, latest))
+                        .filter(isIncluded).map(role -> Permissions.forRole(role, latest))
                         .toList();
     }
 
@@ -160,8 +160,7 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** A user's privileges on a relation, under PostgreSQL's names. */
     record Grant(User user, CatalogRelation relation, List<String> privileges) {}
 
-    Stream<Grant> streamGrants() {
-        List<Permissions> users = listPermissions();
+    Stream<Grant> streamGrants(Predicate<Account> isIncluded) { List<Permissions> users = listPermissions(isIncluded);
         return streamRelations()
                 .flatMap(relation -> users.stream()
                         .map(permissions ->

@@ -80,7 +80,7 @@ final class InformationSchemaRows {
     }
 
     static Stream<CatalogRow> listPrivileges(CatalogSnapshot snapshot) {
-        return snapshot.streamGrants()
+        return snapshot.streamGrants(_ -> true)
                 .flatMap(grant -> grant.privileges().stream()
                         .map(privilege -> createRow(grant.relation())
                                 .set("grantor", snapshot.getOwnerName(grant.relation()))

@@ -1,5 +1,8 @@
 package com.sonmar.gateway.pgcatalog;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import com.sonmar.common.schema.CatalogObject.Account;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
@@ -45,14 +48,18 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
         }
     }
 
-    public Value readMap(CatalogMap map, SystemContext context) {
-        return new CatalogMapBuilder(new CatalogSnapshot(context, systemTables, archive)).buildValue(map);
+    /** {@code isIncluded} selects the roles of a map that {@link CatalogMap#isKeyedByRole}. */
+public Value readMap(CatalogMap map, SystemContext context, Predicate<Account> isIncluded) {
+        return new CatalogMapBuilder(new CatalogSnapshot(context, systemTables, archive)).buildValue(map, isIncluded);
     }
 
     private void registerTable(String qualifiedName, String name, Map<String, String> typesByColumn) {
         SystemTable<CatalogRow> table = new SystemTable<>(qualifiedName, context -> {
-            List<CatalogRow> rows = listRows(name, new CatalogSnapshot(context, systemTables, archive))
-                    .toList();
+            List<CatalogRow> rows = new ArrayList<>();
+ listRows(name, new CatalogSnapshot(context, systemTables, archive)).forEach(row -> {
+   context.reserveBytes(row.estimateBytes());
+   rows.add(row);
+ });
             checkState(
                     rows.isEmpty()
                             || typesByColumn

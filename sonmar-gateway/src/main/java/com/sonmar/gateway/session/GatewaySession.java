@@ -140,7 +140,9 @@ public final class GatewaySession implements Session {
         getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
     }
 
-    void reserveParameterMemory(String sql, List<Value> parameters) {
+    StatementMemory getStatementMemory() { return statementMemory; }
+
+void reserveParameterMemory(String sql, List<Value> parameters) {
         statementMemory.reserveForParameters(sql, parameters);
     }
 

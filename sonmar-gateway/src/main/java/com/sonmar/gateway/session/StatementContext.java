@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.type.ByteString;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
@@ -33,8 +35,8 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
 
     /** Returns the client's values and then the session's. */
     List<Value> collectParameterValues(Parameters parameters, List<Value> clientValues) {
-        List<Value> values =
-                new ArrayList<>(clientValues.subList(0, parameters.types().size()));
+        session.getStatementMemory().releaseCatalogBytes();
+List<Value> values = new ArrayList<>(clientValues.subList(0, parameters.types().size()));
         for (SessionValue value : parameters.sessionValues()) {
             values.add(
                     switch (value) {
@@ -43,14 +45,18 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                             Value.ofText(getUser().name());
                         case SessionValue.PolicySubquery(PlanNode plan, long _) -> evaluatePolicySubquery(plan, values);
                         case SessionValue.PolicyCatalogMap(CatalogMap map) ->
-                            session.getServices().postgresCatalog().readMap(map, toFreshContext());
+                            session.getServices().postgresCatalog().readMap(map, toFreshContext(), _ -> true);
+ case SessionValue.RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) -> {
+   Value name = roleName instanceof Expression.Parameter parameter ? values.get(parameter.index()) : ((Expression.Constant) roleName).value();
+   yield session.getServices().postgresCatalog().readMap(map, isInPolicy ? toFreshContext() : this, role -> ByteString.ofUtf8(role.name()).equals(name.object()));
+ }
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());
                         case SessionValue.WriteNonce _ ->
                             Value.ofText(UUID.randomUUID().toString());
                         case CatalogMap map ->
-                            session.getServices().postgresCatalog().readMap(map, this);
+                            session.getServices().postgresCatalog().readMap(map, this, _ -> true);
                     });
         }
         return values;
@@ -73,7 +79,9 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
     }
 
     @Override
-    public PinnedCut getCut() {
+ public void reserveBytes(long byteCount) { session.getStatementMemory().reserveCatalogBytes(byteCount); }
+
+ @Override public PinnedCut getCut() {
         return cut;
     }
 

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.memory.MemoryTree;
@@ -24,11 +26,15 @@ final class StatementMemory {
     private static final int MAX_UNRESERVED_ELEMENT_COUNT = 4096;
     private static final int BYTES_PER_ELEMENT = 512;
 
-    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.STATEMENTS);
+    private static final int CATALOG_STEP_BYTES = 256 << 10;
+
+private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.STATEMENTS);
 
     private final BooleanSupplier mayOvercommit;
     private @Nullable MemoryReservation reservation;
     private String reservedSql = "";
+private long catalogBytes;
+private long reservedCatalogBytes;
 
     StatementMemory(BooleanSupplier mayOvercommit) {
         this.mayOvercommit = mayOvercommit;
@@ -75,13 +81,35 @@ final class StatementMemory {
         reservedSql = sql;
     }
 
-    void markSuspended() {
+    /** Counts the rows and maps of the catalog that a plan holds as constants. Their size is unknown beforehand, so it does not wait. */
+ void reserveCatalogBytes(long byteCount) {
+   catalogBytes += byteCount;
+   long missingBytes = catalogBytes - reservedCatalogBytes;
+   if (missingBytes >= CATALOG_STEP_BYTES) {
+      Cancellation.checkInterrupted();
+      if (!ACCOUNT.tryAddBytes(missingBytes)) {
+         throw SqlState.OUT_OF_MEMORY.toException(
+            "the statement needs at least %d bytes for the catalog's rows, but large statements already hold %d of their %d bytes of this node's heap",
+            catalogBytes, ACCOUNT.getUsedBytes(), ACCOUNT.getLimitBytes());
+      }
+      reservedCatalogBytes = catalogBytes;
+   }
+ }
+
+ void releaseCatalogBytes() {
+   ACCOUNT.addBytes(-reservedCatalogBytes);
+   reservedCatalogBytes = 0;
+   catalogBytes = 0;
+ }
+
+ void markSuspended() {
+ releaseCatalogBytes();
         if (reservation != null) {
             reservation.markSuspended();
         }
     }
 
-    void releaseMemory() {
+    void releaseMemory() { releaseCatalogBytes();
         if (reservation != null) {
             reservation.close();
             reservation = null;

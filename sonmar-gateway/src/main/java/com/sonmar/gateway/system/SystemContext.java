@@ -14,7 +14,10 @@ public interface SystemContext {
     /** Returns the statement's cut, whose catalog describes the tables. */
     PinnedCut getCut();
 
-    User getUser();
+    /** Counts {@code byteCount} more bytes of computed rows until the statement has run, or throws SQLSTATE 53200. */
+ void reserveBytes(long byteCount);
+
+ User getUser();
 
     /** Returns the user's permissions, which are not those of an old cut. */
     Permissions getPermissions();

@@ -22,6 +22,7 @@ public final class LoadReader {
     private final WriteMemoryPool.Reservation memory;
     private long reservedBytes;
     private long batchInputBytes;
+ private long maxBatchInputBytes;
 
     public LoadReader(
             WriteCommand.Load load, String timeZone, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
@@ -59,11 +60,10 @@ public final class LoadReader {
         return validator.getRowCount();
     }
 
-    /** The size of an unfinished batch is estimated by that of its input. The Arrow reader reserves its buffers itself. */
+    /** The variable-length values of an unfinished batch are estimated by the size of its input. The Arrow reader reserves its buffers itself. */
     private void reserveBatchMemory(int inputBytes) {
         batchInputBytes = Math.min(batchInputBytes + inputBytes, MAX_BATCH_BYTES);
-        if (batchInputBytes > reservedBytes) {
-            reserveMemory(batchInputBytes - reservedBytes);
+        if (batchInputBytes > maxBatchInputBytes) { reserveMemory(batchInputBytes - maxBatchInputBytes); maxBatchInputBytes = batchInputBytes;
         }
     }
 

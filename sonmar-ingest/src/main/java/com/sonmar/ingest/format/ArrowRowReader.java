@@ -128,7 +128,7 @@ final class ArrowRowReader implements RowReader {
                 return null;
             }
         }
-        ArrowColumns range = new ArrowColumns(nextRow, Math.min(Batch.TARGET_ROW_COUNT, batchRowCount - nextRow));
+        ArrowColumns range = new ArrowColumns(nextRow, Math.min(assembler.getMaxRowCount(), batchRowCount - nextRow));
         Map<Integer, Vector> convertedColumns = new HashMap<>();
         List<IntConsumer> remainingConverters = new ArrayList<>();
         for (int index = 0; index < fields.length; index++) {

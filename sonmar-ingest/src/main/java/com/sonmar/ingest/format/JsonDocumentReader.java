@@ -39,7 +39,7 @@ public final class JsonDocumentReader {
     public JsonDocumentReader(TableDefinition table, Documents documents, boolean ignoresUnknownFields)
             throws IOException {
         this.documents = documents;
-        assembler = new RowAssembler(table, "UTC");
+        assembler = new RowAssembler(table, "UTC", _ -> {});
         objectReader = new JsonLinesReader(InputStream.nullInputStream(), assembler, ignoresUnknownFields);
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.ingest.format;
 
+import java.util.function.LongConsumer;
 import com.google.common.base.Ascii;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
@@ -50,6 +51,9 @@ final class RowAssembler {
 
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;
+    /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
+    private static final int CELL_BYTES = Long.BYTES + 1;
+
     private static final int MAX_QUOTED_LENGTH = 100;
 
     private final TableDefinition table;
@@ -57,6 +61,8 @@ final class RowAssembler {
     private final TextFormat textFormat;
     private final Map<String, Integer> fieldsByName = new HashMap<>();
     private final VectorBuilder[] builders;
+ private final LongConsumer reserveMemory;
+ private final int maxRowCount;
 
     /** By column, the number of the last row that had an explicit NULL. */
     private final long[] lastNullRows;
@@ -70,6 +76,7 @@ final class RowAssembler {
     private boolean isRowUpdate;
     private boolean rowHasOperation;
     private int rowCount;
+ private int reservedRowCount;
     private long byteCount;
     private long jsonbByteCount;
     private long rowNumber = 1;
@@ -80,10 +87,13 @@ final class RowAssembler {
         boolean readRow() throws IOException;
     }
 
-    RowAssembler(TableDefinition table, String timeZone) {
+    /** @param reserveMemory called with a byte count before the builders grow beyond their largest size so far */
+RowAssembler(TableDefinition table, String timeZone, LongConsumer reserveMemory) {
+ this.reserveMemory = reserveMemory;
         this.table = table;
         this.types = table.getColumnTypes().toArray(DataType[]::new);
-        this.textFormat = new TextFormat(timeZone);
+        this.maxRowCount = Math.clamp(Integer.highestOneBit(MAX_BATCH_BYTES / Math.max(1, CELL_BYTES * types.length)), INITIAL_CAPACITY, Batch.TARGET_ROW_COUNT);
+this.textFormat = new TextFormat(timeZone);
         this.builders = new VectorBuilder[types.length];
         this.lastNullRows = new long[types.length];
         fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
@@ -96,7 +106,10 @@ final class RowAssembler {
         return '"' + Ascii.truncate(value, MAX_QUOTED_LENGTH, "...") + '"';
     }
 
-    DataType getType(int column) {
+    /** Returns the most rows of a batch, which are fewer for a wide table. */
+int getMaxRowCount() { return maxRowCount; }
+
+DataType getType(int column) {
         return types[column];
     }
 
@@ -242,7 +255,7 @@ final class RowAssembler {
         rowCount = 0;
         byteCount = 0;
         jsonbByteCount = 0;
-        while (rowCount < Batch.TARGET_ROW_COUNT
+        while (rowCount < maxRowCount
                 && Math.max(byteCount, jsonbByteCount) < MAX_BATCH_BYTES
                 && source.readRow()) {
             if (isRowUpdate) {
@@ -254,8 +267,8 @@ final class RowAssembler {
                 }
             }
             rowHasOperation = false;
-            rowCount++;
-            rowNumber++;
+            rowCount++; rowNumber++;
+ reserveNextRow();
         }
         if (rowCount == 0) {
             return null;
@@ -271,7 +284,15 @@ final class RowAssembler {
         return new InputRows(new Batch(columns, rowCount), deletes, updatedColumns);
     }
 
-    SonmarException toValueError(SqlState state, int field, String value, String reason) {
+    /** The builders double their capacity. */
+ private void reserveNextRow() {
+   if (rowCount >= Math.max(INITIAL_CAPACITY, reservedRowCount) && rowCount < maxRowCount) {
+      reserveMemory.accept((2L * rowCount - reservedRowCount) * CELL_BYTES * types.length);
+      reservedRowCount = 2 * rowCount;
+   }
+ }
+
+ SonmarException toValueError(SqlState state, int field, String value, String reason) {
         return state.toException(
                 "row %d, column %s, value %s: %s",
                 rowNumber,

@@ -24,7 +24,7 @@ public interface RowReader extends AutoCloseable {
     static RowReader open(
             InputFormat format, InputStream input, TableDefinition table, String timeZone, LongConsumer reserveMemory)
             throws IOException {
-        RowAssembler assembler = new RowAssembler(table, timeZone);
+        RowAssembler assembler = new RowAssembler(table, timeZone, reserveMemory);
         return switch (format) {
             case InputFormat.JsonLines _ -> new JsonLinesReader(input, assembler);
             case InputFormat.Csv _ -> new CsvReader(input, assembler);

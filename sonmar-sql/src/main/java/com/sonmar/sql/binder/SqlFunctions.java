@@ -1,5 +1,8 @@
 package com.sonmar.sql.binder;
 
+import java.util.Set;
+import com.sonmar.common.type.TypeKind;
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sonmar.common.error.SonmarException;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Inlines the functions of {@code functions.sql} into one statement. */
 final class SqlFunctions {
     private static final String INTERNAL_PREFIX = "internal.";
-    private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDefinitions();
+    private static final Set<TypeKind> TEXT_KINDS = Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR);
+private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDefinitions();
 
     private final BindContext context;
     /** The arguments of the function whose body is being bound. */
@@ -90,13 +94,26 @@ final class SqlFunctions {
     }
 
     Expression createLookup(Expression key, CatalogMap map) {
-        SessionValue entries = context.getNamedRelations().isInPolicy() ? new SessionValue.PolicyCatalogMap(map) : map;
+        boolean isInPolicy = context.getNamedRelations().isInPolicy();
+ SessionValue entries = isInPolicy ? new SessionValue.PolicyCatalogMap(map) : map;
+ if (map.isKeyedByRole() && findFixedText(requireNonNull(currentArguments).getFirst()) instanceof Expression roleName) {
+    entries = new SessionValue.RoleCatalogMap(map, roleName, isInPolicy);
+ }
         return context.getCoercions()
                 .createCall(
                         "map lookup", List.of(key, context.bindSessionValue(entries, DataType.ofArray(DataType.TEXT))));
     }
 
-    private static Map<String, List<Definition>> readDefinitions() {
+    /** Returns the constant or parameter whose value the text {@code argument} has, if there is one. */
+ private static @Nullable Expression findFixedText(Expression argument) {
+   return switch (argument) {
+     case Expression.Constant _, Expression.Parameter _ -> argument;
+     case Expression.Cast cast when cast.type().equals(DataType.TEXT) && TEXT_KINDS.contains(cast.operand().type().kind()) -> findFixedText(cast.operand());
+     default -> null;
+   };
+ }
+
+ private static Map<String, List<Definition>> readDefinitions() {
         try {
             return Splitter.on(";\n")
                     .omitEmptyStrings()

@@ -32,5 +32,10 @@ public enum CatalogMap implements SessionValue {
     /** The names of the existing schemas of {@code search_path}, joined with a newline, under the key {@code names}. The session's temporary schema is under {@code temporary}. */
     SEARCH_PATH,
     /** By lower-case name. */
-    SETTINGS
+    SETTINGS;
+
+    /** Returns whether each key starts with a role, which is then the first argument of the function that reads the map. */
+    public boolean isKeyedByRole() {
+        return this == PRIVILEGES || this == MEMBERSHIPS || this == SCHEMA_PRIVILEGES || this == COLUMN_PRIVILEGES;
+    }
 }

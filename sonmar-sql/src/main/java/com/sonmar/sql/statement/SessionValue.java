@@ -1,5 +1,6 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.execution.plan.PlanNode;
 
 /** A value that the session supplies on each execution. */
@@ -8,8 +9,7 @@ public sealed interface SessionValue
                 SessionValue.UserName,
                 SessionValue.SessionUserName,
                 SessionValue.PolicySubquery,
-                SessionValue.PolicyCatalogMap,
-                SessionValue.WriteNonce,
+                SessionValue.PolicyCatalogMap, SessionValue.RoleCatalogMap, SessionValue.WriteNonce,
                 CatalogMap {
     /** {@code pg_backend_pid()}, as an integer. */
     record BackendProcessId() implements SessionValue {}
@@ -29,6 +29,13 @@ public sealed interface SessionValue
 
     /** {@code map} at a fresh cut, for a row policy. */
     record PolicyCatalogMap(CatalogMap map) implements SessionValue {}
+
+    /**
+     * The entries of {@code map} for one role, since those of all roles grow with the square of the catalog.
+     *
+     * @param roleName a constant, or a parameter before this one
+     */
+    record RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) implements SessionValue {}
 
     /** A random text for each execution of a write. A query has none, since its rerun must return the same rows. */
     record WriteNonce() implements SessionValue {}

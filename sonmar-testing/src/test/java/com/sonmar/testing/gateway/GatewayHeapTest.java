@@ -1,5 +1,9 @@
 package com.sonmar.testing.gateway;
 
+import org.postgresql.PGConnection;
+import java.io.StringReader;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CyclicBarrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -440,6 +444,113 @@ class GatewayHeapTest {
             } finally {
                 client.shutdownNow();
             }
+        }
+    }
+
+    /** The inputs fit in mirrors, but their join has about 6 million groups. */
+    @Test
+    void compositePanelWhoseStateExceedsTheHeapRunsItsOrdinaryPlan() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE baskets (t timestamptz NOT NULL, customer int, product int) WITH (time_column = 't')",
+                "INSERT INTO baskets SELECT now(), n / 1000, n FROM generate_series(0, 11999) n",
+                "CALL sonmar.tier('baskets')");
+        assertRefreshesReturn(List.of("0", "1", "1"), """
+                SELECT a.product, b.product, count(*) FROM baskets a JOIN baskets b ON a.customer = b.customer AND a.product < b.product
+                WHERE a.t > now() - interval '1 hour' AND b.t > now() - interval '1 hour' GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 1
+                """);
+    }
+
+    /** The view has one counted row for each store, and their copies take 500 MB. */
+    @Test
+    void rankPanelWhoseTiesExceedTheHeapRunsItsOrdinaryPlan() throws SQLException {
+        cluster.execute("CREATE TABLE ties (t timestamptz NOT NULL, store int, note text) WITH (time_column = 't')");
+        for (int load = 0; load < 10; load++) {
+            cluster.execute("INSERT INTO ties SELECT now(), n % 400, repeat('x', 1000) FROM generate_series(1, 50000) n");
+        }
+        assertRefreshesReturn(List.of("500000", "1000"), """
+                SELECT count(*), max(length(note)) FROM (SELECT note, dense_rank() OVER (PARTITION BY store ORDER BY t > '2000-01-01') AS day_rank
+                FROM ties WHERE t > now() - interval '1 hour') s WHERE day_rank = 1
+                """);
+    }
+
+    private static void assertRefreshesReturn(List<String> expectedRow, String panel) throws SQLException {
+        for (int execution = 0; execution < 3; execution++) {
+            assertThat(cluster.queryRows(panel)).containsExactly(expectedRow);
+        }
+    }
+
+    /** Each query computes batches of 4 MB. Its alias gives it a shape of its own, which starts without admission. */
+    @Test
+    void servesConcurrentQueriesWithWideBatches() {
+        String columns = IntStream.range(0, 100).mapToObj("n + %d"::formatted).collect(Collectors.joining(", "));
+        runConcurrently(200, (connection, index) -> assertThat(new SqlClient(connection)
+                        .queryRows("SELECT %s FROM generate_series(1::bigint, 20000) AS series_%s (n) ORDER BY n %% 977, n LIMIT 1"
+                                .formatted(columns, "x".repeat(index % 20) + "y".repeat(index / 20))))
+                .singleElement()
+                .satisfies(row -> assertThat(row).startsWith("977", "978")));
+    }
+
+    /** The input of each load has 6 KB, and its rows take 20 MB. */
+    @Test
+    void servesConcurrentLoadsWhoseRowsExceedTheirInput() throws SQLException {
+        cluster.execute(IntStream.range(0, 800)
+                .mapToObj("c%d bigint"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE sparse (", ")")));
+        runConcurrently(40, (connection, _) -> connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY sparse (c0) FROM STDIN", new StringReader("1\n".repeat(3000))));
+        assertThat(cluster.queryRows("SELECT count(*) FROM sparse")).containsExactly(List.of("120000"));
+    }
+
+    /** The privileges of all roles on all relations exceed the heap. */
+    @Test
+    void computesOnlyThePrivilegesOfTheNamedRole() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("CREATE ROLE analysts; CREATE SCHEMA reports; CREATE TABLE reports.source (id int)");
+            for (int start = 0; start < 1000; start += 100) {
+                client.execute(IntStream.range(start, start + 100)
+                        .mapToObj("CREATE VIEW reports.view_%1$d AS TABLE reports.source; CREATE USER analyst_%1$d IN ROLE analysts"::formatted)
+                        .collect(Collectors.joining(";")));
+            }
+            client.execute("GRANT SELECT ON ALL TABLES IN SCHEMA reports TO analysts");
+            assertThat(client.queryValue("SELECT has_table_privilege('reports.view_1', 'select')"
+                            + " AND NOT has_table_privilege('analyst_1', 'reports.source', 'insert')"))
+                    .isEqualTo("t");
+            // The second call has the cached plan of the first.
+ String insertCheck = "SELECT has_table_privilege('%s', 'reports.source', 'insert')";
+ assertThat(client.queryValue(insertCheck.formatted("analyst_1"))).isEqualTo("f");
+ assertThat(client.queryValue(insertCheck.formatted("sonmar"))).isEqualTo("t");
+ try (PreparedStatement statement = client.connection() .prepareStatement("SELECT has_column_privilege(?, 'reports.source', 'id', 'select')")) {
+                statement.setString(1, "analyst_2");
+                ResultSet rows = statement.executeQuery();
+                assertThat(rows.next() && rows.getBoolean(1)).isTrue();
+            }
+            for (String query : List.of(
+                    "SELECT count(*) FROM information_schema.table_privileges",
+                    "SELECT bool_and(has_table_privilege(rolname, 'reports.source', 'select')) FROM pg_roles")) {
+                assertThatThrownBy(() -> client.queryValue(query)).hasFieldOrPropertyWithValue("SQLState", "53200");
+            }
+        }
+    }
+
+    private interface ClientTask {
+        void run(Connection connection, int index) throws SQLException, IOException;
+    }
+
+    private static void runConcurrently(int clientCount, ClientTask task) {
+        CyclicBarrier start = new CyclicBarrier(clientCount);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntStream.range(0, clientCount)
+                    .mapToObj(index -> executor.submit(() -> {
+                        try (Connection connection = cluster.openConnection()) {
+                            start.await(5, TimeUnit.MINUTES);
+                            task.run(connection, index);
+                        }
+                        return index;
+                    }))
+                    .toList()
+                    .forEach(Futures::getResult);
         }
     }
 }
