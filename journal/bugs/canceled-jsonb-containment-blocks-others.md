@@ -4,5 +4,7 @@
 - **How it showed:** `@>` on two arrays of 400,000 numbers ignored `statement_timeout`. Other sessions' large values then waited 2 minutes and failed with `53200`.
 - **Cause:** The comparison is quadratic and never checked for an interrupt, while it held the node's turn for large trees.
 - **Fix:** It checks at each step. `?|`, `?&` and `- text[]` were quadratic too, and now look their keys up in a set. JSON paths already checked.
-- **What remains:** A comparison that nobody cancels holds the turn until it ends.
+- **Later:** A comparison that nobody canceled held the turn until it ended. Arrays of 32 elements or more are now compared through an index of their scalars
+  (`JsonbArrayIndex`), at 8 bytes each; `testsContainmentOfLongJsonbArraysInLinearTime` shows it.
+- **What remains:** Elements that differ only in how they combine frequent scalars are still compared in pairs.
 - **Test:** `ExpressionCompilerTest.cancelsJsonbContainmentOnInterrupt`, which fails without the fix.

@@ -8,6 +8,6 @@
   A response above a quarter of the heap is not read, and the task shows an error.
 - **Rejected:** The constructor that accepts a network client. It is meant for tests, and does not share that client's API versions, which the detection of a truncated
   partition needs. So the interceptor replaces two private fields, and every Kafka test fails if a new version renames them.
-- **What remains:** Batches in the formats from before Kafka 0.11 are not inspected.
+- **Later:** [Batches in the formats from before Kafka 0.11](old-kafka-batch-exceeds-heap.md) are bounded too.
 - **Cost:** A compressed batch is decompressed twice. Not measured. A record above 64 MiB could load before if nearly all of it was ignored.
 - **Test:** `KafkaMemoryTest.aRecordThatExceedsTheHeapIsRejected` and `anUncompressedBatchBeyondAQuarterOfTheHeapIsReported`; `RecordTruncatorTest`.

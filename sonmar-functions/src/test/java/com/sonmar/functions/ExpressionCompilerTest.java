@@ -1,5 +1,8 @@
 package com.sonmar.functions;
 
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,7 +177,22 @@ class ExpressionCompilerTest {
         assertThat(Thread.interrupted()).isTrue();
     }
 
-    /** The comparison is quadratic, and holds memory that other queries wait for. */
+    /** A comparison of all pairs would take many minutes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%d", "{\"kind\": [true, null], \"id\": %d}"})
+    @Timeout(300)
+    void testsContainmentOfLongJsonbArraysInLinearTime(String elementFormat) {
+        String elements = IntStream.range(0, 100_000).mapToObj(elementFormat::formatted).collect(Collectors.joining(", "));
+        assertThat(testContainment("[1.50, {}, " + elements + "]", "[" + elements + ", 1.5, {}]")).isTrue();
+        assertThat(testContainment("[" + elements + "]", "[" + elements + ", " + elementFormat.formatted(-1) + "]")).isFalse();
+    }
+
+    private static boolean testContainment(String container, String part) {
+        Expression call = createCall("@>", new Constant(FORMAT.parse(DataType.JSONB, container)), new Constant(FORMAT.parse(DataType.JSONB, part)));
+        return Long.valueOf(1).equals(ExpressionCompiler.compile(call, CONTEXT).evaluate(new Batch(List.of(), 1)).getObject(0));
+    }
+
+    /** The comparison holds memory that other queries wait for. */
     @Test
     void cancelsJsonbContainmentOnInterrupt() {
         Expression array = new ColumnReference(0, DataType.JSONB);

@@ -79,7 +79,7 @@ final class JsonbFunctions {
     }
 
     private static boolean contains(@Nullable Object container, @Nullable Object part) {
-        // The comparison of two arrays is quadratic, and other queries may wait for the memory of their trees.
+        // The comparison of two arrays can be quadratic, and other queries may wait for the memory of their trees.
         Futures.checkInterrupted();
         return switch (part) {
             case Map<?, ?> members ->
@@ -87,10 +87,15 @@ final class JsonbFunctions {
                         && members.entrySet().stream()
                                 .allMatch(member -> contains(all.get(member.getKey()), member.getValue()));
             case List<?> elements ->
-                container instanceof List<?> all
-                        && elements.stream()
-                                .allMatch(element -> all.stream().anyMatch(candidate -> contains(candidate, element)));
+                container instanceof List<?> all && containsElements(all, elements);
             case null, default -> Jsonb.areEqual(requireNonNull(part), container);
         };
+    }
+
+    private static boolean containsElements(List<?> container, List<?> parts) {
+        JsonbArrayIndex index = Math.min(container.size(), parts.size()) >= JsonbArrayIndex.MIN_ELEMENT_COUNT ? new JsonbArrayIndex(container) : null;
+        return parts.stream()
+                .allMatch(part -> (index == null ? container.stream() : index.findCandidates(part))
+                        .anyMatch(candidate -> contains(candidate, part)));
     }
 }

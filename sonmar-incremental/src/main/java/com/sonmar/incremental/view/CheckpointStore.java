@@ -1,5 +1,7 @@
 package com.sonmar.incremental.view;
 
+import java.util.stream.Stream;
+import java.time.Instant;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.codec.WireCodec;
@@ -31,6 +33,9 @@ public final class CheckpointStore {
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d{1,18})-([^/]*)$");
     private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
+ /** Of an empty object that exists while a worker restores the objects up to the time in its name. */
+ private static final String MARKER_SUFFIX = ".restoring";
+
     /** The encoded cut, with its table's definition. */
     private static final int STORED_VIEW_BYTES = 2 << 10;
 
@@ -43,6 +48,8 @@ public final class CheckpointStore {
     private volatile boolean mayHaveObjects;
 
     private volatile boolean hasListedObjects;
+
+private volatile @Nullable String markerLocation;
 
     /**
      * @param template an encoded {@link PanelTemplate}, which only the view's owners decode
@@ -109,16 +116,39 @@ public final class CheckpointStore {
         }
     }
 
-    /** Returns the result of {@code mapper} for each object, which need not be in memory together. */
+    /**
+     * Returns the result of {@code mapper} for each object, which need not be in memory together. Unless {@link #finishRestore} follows,
+     * the objects may have ended the process, so this worker never reads them again.
+     */
     <T> List<T> readViews(Function<StoredCache, T> mapper) {
         mayHaveObjects = true;
         List<ObjectName> objects = listObjects();
         hasListedObjects = true;
-        return TaskGroup.mapConcurrently(
-                objects.stream().filter(object -> !isExpired(object)).toList(),
-                MAX_CONCURRENT_READ_COUNT,
-                object -> mapper.apply(readObject(object.location)));
-    }
+        long failedMillis = findLatestMillis(objects.stream().filter(object -> object.workerName.equals(workerName + MARKER_SUFFIX) && !isExpired(object)));
+ if (failedMillis > 0) {
+   LOGGER.warn("The views that were saved until {} are not restored, because their restore did not finish", Instant.ofEpochMilli(failedMillis));
+ }
+ List<ObjectName> readable = objects.stream()
+   .filter(object -> !isExpired(object) && object.writeMillis > failedMillis && !object.workerName.endsWith(MARKER_SUFFIX))
+   .toList();
+ if (!readable.isEmpty()) {
+   String location = rootLocation + findLatestMillis(readable.stream()) + "-" + workerName + MARKER_SUFFIX;
+   store.write(location, new byte[0]);
+   markerLocation = location;
+ }
+ return TaskGroup.mapConcurrently(readable, MAX_CONCURRENT_READ_COUNT, object -> mapper.apply(readObject(object.location)));
+ }
+
+ /** Declares that the process has survived all work on the objects of {@link #readViews}. */
+ void finishRestore() {
+   if (markerLocation instanceof String location) {
+     store.delete(location);
+   }
+ }
+
+ private static long findLatestMillis(Stream<ObjectName> objects) {
+   return objects.mapToLong(ObjectName::writeMillis).max().orElse(0);
+ }
 
     private StoredCache readObject(String location) {
         try {

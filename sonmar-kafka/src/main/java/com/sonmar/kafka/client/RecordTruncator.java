@@ -1,5 +1,6 @@
 package com.sonmar.kafka.client;
 
+import org.apache.kafka.common.record.internal.AbstractLegacyRecordBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -60,12 +61,12 @@ public final class RecordTruncator {
         }
     }
 
-    /** Returns {@code records} itself if none of them is oversized or has large headers. */
+    /** Returns {@code records} itself if none of them is oversized, has large headers or is in a compressed batch of an old format. */
     MemoryRecords truncateRecords(MemoryRecords records) {
         try {
             Set<Long> oversizedBatchOffsets = new HashSet<>();
             for (MutableRecordBatch batch : records.batches()) {
-                if (batch instanceof DefaultRecordBatch candidate && hasOversizedRecord(candidate)) {
+                if (batch instanceof DefaultRecordBatch candidate ? hasOversizedRecord(candidate) : batch.isCompressed() && batch.isValid()) {
                     oversizedBatchOffsets.add(batch.lastOffset());
                 }
             }
@@ -75,7 +76,9 @@ public final class RecordTruncator {
             ByteBufferOutputStream output = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             int position = 0;
             for (MutableRecordBatch batch : records.batches()) {
-                if (oversizedBatchOffsets.contains(batch.lastOffset())) {
+                if (batch instanceof AbstractLegacyRecordBatch legacy && oversizedBatchOffsets.contains(batch.lastOffset())) {
+ output.write(new LegacyBatchConverter(legacy, buffers).convertBatch());
+ } else if (oversizedBatchOffsets.contains(batch.lastOffset())) {
                     output.write(rewriteBatch(
                             (DefaultRecordBatch) batch,
                             records.buffer().slice().slice(position, DefaultRecordBatch.RECORD_BATCH_OVERHEAD)));
@@ -167,16 +170,16 @@ public final class RecordTruncator {
         record.skipNBytes(1);
         long timestampDelta = ByteUtils.readVarlong(record);
         int offsetDelta = ByteUtils.readVarint(record);
-        ByteBuffer key = readPrefix(record, MAX_KEY_BYTES + 1);
-        ByteBuffer value = readPrefix(record, MAX_VALUE_BYTES + 1);
+        ByteBuffer key = readPrefix(record, ByteUtils.readVarint(record), MAX_KEY_BYTES + 1);
+        ByteBuffer value = readPrefix(record, ByteUtils.readVarint(record), MAX_VALUE_BYTES + 1);
         ByteStreams.exhaust(record);
-        Header marker =
-                new RecordHeader(SIZE_HEADER, Integer.toString(recordBytes).getBytes(UTF_8));
-        DefaultRecord.writeTo(output, offsetDelta, timestampDelta, key, value, new Header[] {marker});
-    }
+        DefaultRecord.writeTo(output, offsetDelta, timestampDelta, key, value, createMarker(recordBytes)); }
 
-    private static @Nullable ByteBuffer readPrefix(InputStream record, int maxLength) throws IOException {
-        int length = ByteUtils.readVarint(record);
+ static Header[] createMarker(int recordBytes) {
+   return new Header[] {new RecordHeader(SIZE_HEADER, Integer.toString(recordBytes).getBytes(UTF_8))};
+ }
+
+    static @Nullable ByteBuffer readPrefix(InputStream record, int length, int maxLength) throws IOException {
         if (length < 0) {
             return null;
         }

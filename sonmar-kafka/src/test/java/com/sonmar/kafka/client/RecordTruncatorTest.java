@@ -1,5 +1,8 @@
 package com.sonmar.kafka.client;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -72,6 +75,22 @@ class RecordTruncatorTest {
         assertThat(result.records())
                 .map(SimpleRecord::new)
                 .containsExactly(SMALL, traced, new SimpleRecord(7, (byte[]) null, null));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, GZIP", "0, LZ4", "1, SNAPPY", "1, LZ4"})
+    void truncatesRecordsInCompressedBatchesOfOldFormats(byte magic, CompressionType type) {
+        SimpleRecord oversized = new SimpleRecord(9, null, new byte[RecordTruncator.MAX_RECORD_BYTES]);
+        MemoryRecords legacy = MemoryRecords.withRecords(magic, 10, Compression.of(type).build(), TimestampType.CREATE_TIME, SMALL, oversized, SMALL);
+        SimpleRecord expected = new SimpleRecord(magic == 0 ? RecordBatch.NO_TIMESTAMP : SMALL.timestamp(), SMALL.key(), SMALL.value());
+
+        List<Record> records = Lists.newArrayList(truncator.truncateRecords(legacy).records());
+
+        assertThat(records).map(Record::offset).containsExactly(10L, 11L, 12L);
+        Record truncated = records.remove(1);
+        assertThat(truncated.valueSize()).isEqualTo(RecordTruncator.MAX_VALUE_BYTES + 1);
+        assertThat(truncated.headers()).hasSize(1);
+        assertThat(records).map(SimpleRecord::new).containsOnly(expected);
     }
 
     private static MemoryRecords createBatch(CompressionType type, long baseOffset, SimpleRecord... records) {
