@@ -43,7 +43,7 @@ gateways for the version was not built, since they may be unreachable too.
 
 ### Not solved
 
-- When one thread of a spilling query fails, the interrupt closes the shared spill file. Another thread can then report `57014` before the real error arrives.
+- When one thread of a spilling query failed, the interrupt closed the shared spill file, and another thread could report `57014` first. Since solved: the file is no channel (`SpillFileTest`).
 - `ChaosTest` fails on 2 cores before its first fault: reads time out under its load, also with `-XX:TieredStopAtLevel=1`.
 - `Thread.yield` is not fair among virtual threads on JDK 25.0.3. With 2 carriers and 4 threads that yielded every 5 ms, 22 of 24
   new threads had not run after 700 ms; with `parkNanos(1)` instead, 12 of 24. Long computations on virtual threads can therefore

@@ -8,7 +8,8 @@
 - **Fix:** While a write waits for `ingest.memory`, each of those budgets has a reserve for reads: half its size, or one larger read. `ReadDetector` recognizes a read
   by the keywords of its text, of a message's first 1 to 16 KiB, or of an HTTP body's first 64 KiB.
 - **Rejected:** Moving waiting writes to a second budget, or admitting any statement to the reserve. Enough writes fill either.
-- **What remains:** `EXECUTE`, and a read with an unquoted name such as `merge`, count as writes and still wait. A write whose keyword follows a query longer than the
+- **Later:** `EXECUTE` is a read if its prepared statement is.
+- **What remains:** `EXECUTE` of a quoted name, and a read with an unquoted name such as `merge`, count as writes and still wait. A write whose keyword follows a query longer than the
   inspected prefix can occupy the reserve for messages.
 - **Cost:** The heap of the reserves, while writes wait.
 - **Test:** `LargeStatementWaitTest.readProceedsWhileWritesWaitForAnIdleTransaction`; `ReadDetectorTest`.

@@ -6,7 +6,8 @@
 - **Fix:** Before a socket write, a statement's reservations move to a second budget of the same size, in which they count half: parsing and execution are over.
   A request overtakes the oldest waiter within the capacity which that one does not need, so it cannot starve it.
 - **Rejected:** Releasing the memory, which the result still retains; and disconnecting the reader.
-- **What remains:** A result that does not fit in the second budget keeps its reservations. With `--heap 5GiB` that is the fourth of the tester's queries, by their estimates.
-  A query also keeps them while it runs.
+- **Later:** A result that did not fit in the second budget, the fourth of the tester's, still blocked others. Only such a result is now sent under the
+  [watchdog of messages](stalled-message-blocks-large-statements.md), which disconnects its client while others wait (`unreadResultsBeyondTheirBudgetDoNotBlockAnotherStatement`).
+- **What remains:** A query keeps its reservations while it runs.
 - **Cost:** Unread results may take as much heap again as running statements.
 - **Test:** `LargeStatementWaitTest.unreadResultDoesNotBlockAnotherStatement`; `MemoryTreeTest`.

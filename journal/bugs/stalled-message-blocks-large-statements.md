@@ -7,6 +7,7 @@
   A tester, which is a model, found that this missed a client that had first waited for memory: its read was blocked on the lock of the disconnect check,
   and ignored the interrupt. That lock is now interruptible.
 - **Rejected:** A timeout for every large message, which would disconnect a slow client that delays nobody.
-- **What remains:** A client that keeps sending a few bytes keeps its reservation.
+- **Later:** A client that kept sending a few bytes kept its reservation. A transfer now also ends once others have waited at four checks in a row, which is 45 to 60 s (`StallWatchdogTest`).
+  That disconnects an honest client whose message takes longer while others wait.
 - **Cost:** A virtual thread for each message above 64 KiB.
 - **Test:** `GatewayHeapTest.disconnectsStalledClientsForWhichOthersWait`; `ReadAheadInputStreamTest`.

@@ -1,8 +1,5 @@
 package com.sonmar.coordinator;
 
-import com.sonmar.execution.memory.PoolExhaustedException;
-import com.sonmar.common.error.SqlState;
-import java.util.function.Function;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
@@ -10,6 +7,7 @@ import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.CacheClient;
@@ -20,6 +18,7 @@ import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -38,6 +37,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -142,16 +142,19 @@ public final class Coordinator implements AutoCloseable {
         try (UserLimits.Usage usage = userLimits.new Usage(options.userName(), hidesCounts);
                 QueryStatistics.Call call = statistics.new Call(options, hidesCounts)) {
             Function<QueryOptions, BatchStream> query = used -> cpuThrottle.runQuery(
- () -> memory.runQuery(budget -> runAttempt(plan, cut, used, budget, usage, call)));
- try {
-   return query.apply(options);
- } catch (SonmarException e) {
-   if (e.getState() != SqlState.OUT_OF_MEMORY || e instanceof PoolExhaustedException || !call.hasUsedCache()) {
-      throw e;
-   }
-   // The rows of a cache have to fit in memory, while the ordinary plan spills.
-   return query.apply(new QueryOptions(options.userName(), options.timeZone(), false, options.statement()));
- }
+                    () -> memory.runQuery(budget -> runAttempt(plan, cut, used, budget, usage, call)));
+            try {
+                return query.apply(options);
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.OUT_OF_MEMORY
+                        || e instanceof PoolExhaustedException
+                        || !call.hasUsedCache()) {
+                    throw e;
+                }
+                // The rows of a cache have to fit in memory, while the ordinary plan spills.
+                return query.apply(
+                        new QueryOptions(options.userName(), options.timeZone(), false, options.statement()));
+            }
         }
     }
 

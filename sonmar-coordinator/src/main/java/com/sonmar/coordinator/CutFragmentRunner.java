@@ -141,15 +141,16 @@ record CutFragmentRunner(
     public Optional<MirrorRefresh> refreshMirror(Fragment fragment) {
         List<CacheResult> replies = new ArrayList<>();
         return views.findPlacementKey(PrecomputedBounds.rewriteJoins(fragment))
-                .flatMap(shape -> views.getMirrors().refreshMirror(fragment, shape, budget::reserveTransientBytes, cursors -> {
-                    replies.add(runOnCache(getPlannedTable(fragment.table()), fragment, cursors));
-                    if (replies.getLast().getOutcome() == CacheOutcome.FIRST_EXECUTION) {
-                        newShapes.add(shape);
-                    }
-                    return Optional.of(replies.getLast())
-                            .filter(CacheResult::hasOutput)
-                            .map(CacheResult::batches);
-                }))
+                .flatMap(shape -> views.getMirrors()
+                        .refreshMirror(fragment, shape, budget::reserveTransientBytes, cursors -> {
+                            replies.add(runOnCache(getPlannedTable(fragment.table()), fragment, cursors));
+                            if (replies.getLast().getOutcome() == CacheOutcome.FIRST_EXECUTION) {
+                                newShapes.add(shape);
+                            }
+                            return Optional.of(replies.getLast())
+                                    .filter(CacheResult::hasOutput)
+                                    .map(CacheResult::batches);
+                        }))
                 .map(version -> {
                     CacheResult reply = replies.getLast();
                     TracedOutput changes = toOutput(new CacheResult(

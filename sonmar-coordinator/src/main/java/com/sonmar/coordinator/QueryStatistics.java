@@ -72,7 +72,7 @@ public final class QueryStatistics {
         private @Nullable String scanReason;
         private boolean hasSucceeded;
         private boolean hasNewView;
-private boolean hasUsedCache;
+        private boolean hasUsedCache;
 
         /** With {@code hidesCounts}, the call counts no rows or groups. */
         Call(QueryOptions options, boolean hidesCounts) {
@@ -82,7 +82,8 @@ private boolean hasUsedCache;
 
         synchronized void recordStage(CacheUse cacheUse, ReadCounts counts) {
             long rowCount = hidesCounts ? 0 : counts.archiveRowCount() + counts.tailRowCount();
-            readRowCount += rowCount; hasUsedCache |= cacheUse.isUsed();
+            readRowCount += rowCount;
+            hasUsedCache |= cacheUse.isUsed();
             hasNewView |= cacheUse.kind() == CacheUse.Kind.NEW_VIEW;
             if (!cacheUse.isUsed() && rowCount > largestScanRowCount) {
                 largestScanRowCount = rowCount;
@@ -94,9 +95,11 @@ private boolean hasUsedCache;
             viewGroupCount += hidesCounts ? 0 : groupCount;
         }
 
-        synchronized boolean hasUsedCache() { return hasUsedCache; }
+        synchronized boolean hasUsedCache() {
+            return hasUsedCache;
+        }
 
-synchronized void recordSuccess() {
+        synchronized void recordSuccess() {
             hasSucceeded = true;
         }
 

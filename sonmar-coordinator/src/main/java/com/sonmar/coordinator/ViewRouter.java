@@ -36,6 +36,9 @@ final class ViewRouter {
     /** A larger state stays on the workers that scanned it. */
     private static final long MAX_SEED_BYTES = 32 << 20;
 
+    /** A key has the expressions of its view. An evicted one costs another scan. */
+    private static final int MAX_SEED_KEY_COUNT = HeapLimit.scaleCount(1 << 20, 64, 10_000);
+
     private final CacheClient cache;
     private final ViewMirrors mirrors = new ViewMirrors(HeapLimit.VIEW_MIRRORS.getBytes());
     private final PanelIds panelIds = new PanelIds();
@@ -43,10 +46,12 @@ final class ViewRouter {
     private final FallbackScans fallbackScans = new FallbackScans();
     private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
             .executor(Runnable::run)
+            .maximumSize(MAX_SEED_KEY_COUNT)
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
     private final Cache<ViewKey, Boolean> oversizedSeeds = Caffeine.newBuilder()
             .executor(Runnable::run)
+            .maximumSize(MAX_SEED_KEY_COUNT)
             .expireAfterWrite(Duration.ofHours(1))
             .build();
 
@@ -131,6 +136,9 @@ final class ViewRouter {
                 oversizedSeeds.put(key, true);
                 return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
             }
+            // The rows and their encoding in the request.
+            budget.reserveTransientBytes(
+                    2 * seed.get().stream().mapToLong(Batch::getSizeInBytes).sum());
             CacheResult states = cache.refreshView(createRequest(cut, fragment, seed.get()), placementKey, budget);
             // A seed's reply has states rather than changes.
             return cursors != null && states.hasOutput() ? cache.refreshView(request, placementKey, budget) : states;

@@ -1,9 +1,9 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.type.ByteString;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.CollectingAggregate;
 import com.sonmar.execution.batch.Batches;
@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 /** Runs an aggregation that has a {@link CollectingAggregate}: each such call sorts its arguments in a pass of its own. */
 final class CollectingAggregateExecutor {
     /** The copies of shorter results in the output are bounded by the size of a batch. */
-private static final int MIN_RESERVED_COPY_BYTES = 64 << 10;
+    private static final int MIN_RESERVED_COPY_BYTES = 64 << 10;
 
-private final SubplanRunner plans;
+    private final SubplanRunner plans;
     private final PipelineRunner runner;
     private final PlanNode.Aggregate node;
     private final PlanNode input;
@@ -90,8 +90,7 @@ private final SubplanRunner plans;
                 runner.streamRows(plans.executeNode(new PlanNode.Sort(unsorted, Lists.concatenate(groupKeys, order)))),
                 rows -> {
                     try (MemoryBudget copies = runner.getBudget().createCopyBudget()) {
-                        results.addRows(computeResults(
-                                aggregate, call, rows, groups.findStarts(rows), order, copies));
+                        results.addRows(computeResults(aggregate, call, rows, groups.findStarts(rows), order, copies));
                     }
                 });
         List<DataType> types = Lists.concatenate(ColumnMapping.getTypes(node.groupKeys()), List.of(call.type()));
@@ -104,8 +103,9 @@ private final SubplanRunner plans;
             Batch rows,
             int[] starts,
             List<SortKey> order,
-            MemoryBudget copies) { MemoryBudget.Reservation memory = copies.createReservation();
- Batch arguments = Batches.sliceColumns(rows, keyCount, rows.columns().size());
+            MemoryBudget copies) {
+        MemoryBudget.Reservation memory = copies.createReservation();
+        Batch arguments = Batches.sliceColumns(rows, keyCount, rows.columns().size());
         RowComparator valueComparator = RowComparator.create(rows, rows, order);
         VectorBuilder results = new VectorBuilder(call.type(), starts.length);
         for (int group = 0; group < starts.length; group++) {
@@ -118,10 +118,10 @@ private final SubplanRunner plans;
                         groupRows, (LongVector) rows.columns().getLast());
             }
             Object result = aggregate.computeResult(arguments, groupRows, memory);
- if (result instanceof ByteString text && text.bytes().length >= MIN_RESERVED_COPY_BYTES) {
-   copies.createReservation().resize(text.bytes().length);
- }
- results.appendObject(result);
+            if (result instanceof ByteString text && text.bytes().length >= MIN_RESERVED_COPY_BYTES) {
+                copies.reserveTransientBytes(text.bytes().length);
+            }
+            results.appendObject(result);
         }
         return Batches.appendColumns(
                 Batches.sliceColumns(rows, 0, keyCount).select(starts, starts.length), Batch.of(results.build()));

@@ -1,11 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import java.util.function.Consumer;
-import java.time.Duration;
-import com.sonmar.execution.memory.PoolExhaustedException;
-import com.sonmar.execution.memory.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -15,6 +9,8 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.RetractableAggregation;
@@ -23,6 +19,8 @@ import com.sonmar.execution.aggregate.ValueSummary;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.RowRestriction;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.PoolExhaustedException;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.mirror.ViewMirrors;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -31,13 +29,13 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.ComparisonOperator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +114,7 @@ record DerivedQuery(
             return states;
         }
         reserveBytes(TABLE_COPY_COUNT * states.getSizeInBytes());
- GroupTable groups = new GroupTable(
+        GroupTable groups = new GroupTable(
                 ColumnMapping.getTypes(plan.aggregation().groupKeys()),
                 plan.aggregation().aggregates());
         groups.mergeStates(states);
@@ -144,13 +142,14 @@ record DerivedQuery(
                                 constants, rows -> Hashing.sha256().hashBytes(BatchCodec.encodeTransient(rows)))));
         State state = mirrors.getOrCreateState(key, State.class, State::new);
         checkNotRefused(state);
- try { state.lock.lockInterruptibly();
+        try {
+            state.lock.lockInterruptibly();
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         }
         try {
             checkNotRefused(state);
- Batch states = advanceState(state, version, limit);
+            Batch states = advanceState(state, version, limit);
             mirrors.recordStateSize(key, state, requireNonNull(state.table).getSizeInBytes());
             return states;
         } catch (SonmarException e) {
@@ -190,7 +189,8 @@ record DerivedQuery(
                         instanceof Delta(List<Batch> added, List<Batch> removed)) {
             state.version = null;
             if (table.applyDelta(added, removed)
-                    && TABLE_COPY_COUNT * table.getSizeInBytes() <= runner.getBudget().getLimitBytes()
+                    && TABLE_COPY_COUNT * table.getSizeInBytes()
+                            <= runner.getBudget().getLimitBytes()
                     && table.computeOriginalStates(limit, this::reserveBytes).orElse(null) instanceof Batch states) {
                 state.version = version;
                 return states;
@@ -291,20 +291,22 @@ record DerivedQuery(
                         new Pipeline.FilterStep(Expressions.substituteColumns(step.predicate(), columns)));
             }
         }
-        List<Expression> outputs =
-                Plans.rewriteAll(version.plan.outputs(), expression -> Expressions.substituteColumns(expression, columns));
+        List<Expression> outputs = Plans.rewriteAll(
+                version.plan.outputs(), expression -> Expressions.substituteColumns(expression, columns));
         boolean readsStates = outputs.size() > plan.rollup().getColumnCount();
         Object lock = new Object();
-        runner.readRows(
-                PipelineRelation.of(pipeline),
-                _ -> outputs,
-                rows -> { Batch states = plan.rollup()
-                        .computeStates(
-                                rows,
-                                readsStates
-                                        ? selectGroups(groups, (LongVector)
-                                                rows.columns().getLast())
-                                        : groups); synchronized (lock) { output.accept(states); } });
+        runner.readRows(PipelineRelation.of(pipeline), _ -> outputs, rows -> {
+            Batch states = plan.rollup()
+                    .computeStates(
+                            rows,
+                            readsStates
+                                    ? selectGroups(
+                                            groups, (LongVector) rows.columns().getLast())
+                                    : groups);
+            synchronized (lock) {
+                output.accept(states);
+            }
+        });
     }
 
     private Batch readSide(StateVersion version, DerivedPlan.Side side, Batch driverGroups) {

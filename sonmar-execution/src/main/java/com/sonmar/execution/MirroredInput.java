@@ -1,10 +1,10 @@
 package com.sonmar.execution;
 
-import com.sonmar.execution.batch.Batches;
-import com.sonmar.execution.memory.MemoryBudget;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.mirror.ViewMirror;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
@@ -47,11 +47,11 @@ record MirroredInput(ViewMirror.Version version, MirrorReader reader, SubplanRun
         Pipeline rows = readGroups(states, runner);
         List<Batch> batches = new ArrayList<>();
         try (MemoryBudget.Reservation memory = runner.getBudget().createReservation()) {
- runner.runBranches(PipelineRelation.of(rows), _ -> new FragmentOutput.Rows(rows.outputs()), batch -> {
-   memory.grow(2 * Batches.getFlatSizeInBytes(batch));
-   batches.add(batch);
- });
- }
- return runner.retainRows(Batch.concatenate(ColumnMapping.getTypes(rows.outputs()), batches));
+            runner.runBranches(PipelineRelation.of(rows), _ -> new FragmentOutput.Rows(rows.outputs()), batch -> {
+                memory.grow(2 * Batches.getFlatSizeInBytes(batch));
+                batches.add(batch);
+            });
+        }
+        return runner.retainRows(Batch.concatenate(ColumnMapping.getTypes(rows.outputs()), batches));
     }
 }

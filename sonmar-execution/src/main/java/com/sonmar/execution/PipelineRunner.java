@@ -2,10 +2,8 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -51,7 +49,6 @@ final class PipelineRunner {
     private static final FragmentOutput COUNT_OUTPUT =
             new FragmentOutput.PartialAggregate(List.of(), List.of(AggregateExecutor.COUNT_ROWS), null);
     private static final int MIN_INLINE_OUTPUTS_PER_LIMIT = 8;
-    
 
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
@@ -382,9 +379,15 @@ final class PipelineRunner {
         FragmentExecutor executor =
                 new FragmentExecutor(pruned.stages(), pruned.output(), context, budget, earlyOutput);
         WorkingMemory memory = new WorkingMemory(pruned, budget);
-if (pipeline.source() instanceof Source.Local local) { return runLocally(executor, memory, local, pruned, isInSourceOrder(local, output));
+        if (pipeline.source() instanceof Source.Local local) {
+            return runLocally(executor, memory, local, pruned, isInSourceOrder(local, output));
         }
-        ((Source.Streamed) pipeline.source()).producer().readRows(pruned.sourceColumns(), batch -> memory.runStep(batch, () -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch)))));
+        ((Source.Streamed) pipeline.source())
+                .producer()
+                .readRows(
+                        pruned.sourceColumns(),
+                        batch -> memory.runStep(
+                                batch, () -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch)))));
         return executor.finish(Runnable::run);
     }
 
@@ -407,10 +410,12 @@ if (pipeline.source() instanceof Source.Local local) { return runLocally(executo
                 : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
     }
 
-    
-
     private BatchStream runLocally(
-            FragmentExecutor executor, WorkingMemory memory, Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
+            FragmentExecutor executor,
+            WorkingMemory memory,
+            Source.Local source,
+            PrunedPipeline pruned,
+            boolean isInSourceOrder) {
         Consumer<Batch> sink = executor.createSink();
         long rowNumber = 0;
         try (BatchStream stream = source.rows().get()) {

@@ -1,12 +1,12 @@
 package com.sonmar.execution;
 
-import com.sonmar.execution.memory.MemoryBudget;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.aggregate.TopRows;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
@@ -103,7 +103,8 @@ record TopRowsView(
     Batch expandRows(Batch groups, MemoryBudget budget) {
         List<Integer> columns = Lists.concatenate(partitionColumns, Transforms.mapList(order, SortKey::column));
         return createFunction(Plans.getColumns(sort), false)
-                .expandRows(groups, budget.createReservation()).selectColumns(IntStream.range(0, sort.getOutputTypes().size())
+                .expandRows(groups, budget.createReservation())
+                .selectColumns(IntStream.range(0, sort.getOutputTypes().size())
                         .mapToObj(columns::lastIndexOf)
                         .toList());
     }

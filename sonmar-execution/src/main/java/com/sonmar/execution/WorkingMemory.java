@@ -40,11 +40,13 @@ final class WorkingMemory {
     void runStep(Batch input, Runnable step) {
         int rowCount = hasJoin ? Batch.TARGET_ROW_COUNT : input.rowCount();
         long sizeInBytes = Math.max(
-                BATCH_COPY_COUNT * Math.min(rowCount * rowBytes, Projection.MAX_OUTPUT_BYTES), estimateLongValueBytes(input));
+                BATCH_COPY_COUNT * Math.min(rowCount * rowBytes, Projection.MAX_OUTPUT_BYTES),
+                estimateLongValueBytes(input));
         if (sizeInBytes >= MIN_RESERVED_BYTES) {
             budget.reserveTransientBytes(sizeInBytes);
         }
-        WideValues.runWithListener(step, _ -> budget.reserveTransientBytes(BATCH_COPY_COUNT * GrowthLimit.MAX_GROWTH_BYTES));
+        WideValues.runWithListener(
+                step, _ -> budget.reserveTransientBytes(BATCH_COPY_COUNT * GrowthLimit.MAX_GROWTH_BYTES));
     }
 
     private static int countColumns(FragmentOutput output) {
@@ -52,7 +54,8 @@ final class WorkingMemory {
             case FragmentOutput.Rows rows -> rows.expressions().size();
             case FragmentOutput.TopN topN -> topN.expressions().size();
             case FragmentOutput.PartitionTopN topN -> topN.expressions().size();
-            case FragmentOutput.PartialAggregate aggregate -> aggregate.groupKeys().size() + aggregate.aggregates().size();
+            case FragmentOutput.PartialAggregate aggregate ->
+                aggregate.groupKeys().size() + aggregate.aggregates().size();
             default -> throw new IllegalArgumentException("a plan has no output " + output);
         };
     }

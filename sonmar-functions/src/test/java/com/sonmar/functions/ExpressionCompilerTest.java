@@ -1,8 +1,5 @@
 package com.sonmar.functions;
 
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +34,9 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what single values cannot show: selections, null slots, dictionaries, and the shapes that folding gives. */
 class ExpressionCompilerTest {
@@ -182,14 +182,23 @@ class ExpressionCompilerTest {
     @ValueSource(strings = {"%d", "{\"kind\": [true, null], \"id\": %d}"})
     @Timeout(300)
     void testsContainmentOfLongJsonbArraysInLinearTime(String elementFormat) {
-        String elements = IntStream.range(0, 100_000).mapToObj(elementFormat::formatted).collect(Collectors.joining(", "));
-        assertThat(testContainment("[1.50, {}, " + elements + "]", "[" + elements + ", 1.5, {}]")).isTrue();
-        assertThat(testContainment("[" + elements + "]", "[" + elements + ", " + elementFormat.formatted(-1) + "]")).isFalse();
+        String elements =
+                IntStream.range(0, 100_000).mapToObj(elementFormat::formatted).collect(Collectors.joining(", "));
+        assertThat(testContainment("[1.50, {}, " + elements + "]", "[" + elements + ", 1.5, {}]"))
+                .isTrue();
+        assertThat(testContainment("[" + elements + "]", "[" + elements + ", " + elementFormat.formatted(-1) + "]"))
+                .isFalse();
     }
 
     private static boolean testContainment(String container, String part) {
-        Expression call = createCall("@>", new Constant(FORMAT.parse(DataType.JSONB, container)), new Constant(FORMAT.parse(DataType.JSONB, part)));
-        return Long.valueOf(1).equals(ExpressionCompiler.compile(call, CONTEXT).evaluate(new Batch(List.of(), 1)).getObject(0));
+        Expression call = createCall(
+                "@>",
+                new Constant(FORMAT.parse(DataType.JSONB, container)),
+                new Constant(FORMAT.parse(DataType.JSONB, part)));
+        return Long.valueOf(1)
+                .equals(ExpressionCompiler.compile(call, CONTEXT)
+                        .evaluate(new Batch(List.of(), 1))
+                        .getObject(0));
     }
 
     /** The comparison holds memory that other queries wait for. */

@@ -160,7 +160,9 @@ class SharedStateTest {
             return PreparedPanel.create(PanelTemplate.splitFragment(fragment).template())
                     .flatMap(panel -> mirrors.refreshMirror(
                             fragment,
-                            panel.getPlacementKey(), _ -> {}, cursors -> refreshView(fragment, cursors).map(CacheResult::batches)))
+                            panel.getPlacementKey(),
+                            _ -> {},
+                            cursors -> refreshView(fragment, cursors).map(CacheResult::batches)))
                     .map(version -> new MirrorRefresh(version, new TracedOutput(BatchStream.of(List.of()))));
         }
 

@@ -25,6 +25,11 @@ public interface Client {
 
     PreparedStatements getPreparedStatements();
 
+    /** Returns whether {@code sql} may use the memory that is reserved for reads; see {@link ReadDetector}. */
+    default boolean isRead(String sql) {
+        return ReadDetector.isRead(sql);
+    }
+
     /** Refuses {@code feature}, which changes the session, if the session ends with the current statement. */
     default void checkKeepsSession(String feature) {}
 

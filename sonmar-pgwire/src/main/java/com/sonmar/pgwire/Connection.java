@@ -55,6 +55,7 @@ final class Connection implements Client {
     private Runnable inputExhaustedListener = () -> {};
     private Runnable outputFlushListener = () -> {};
     private MemoryReservation messageMemory = () -> {};
+    private @Nullable StallWatchdog resultWatchdog;
     /** Throws if the verifier that the client has matched is no longer its user's. */
     private Runnable verifierCheck = () -> {};
 
@@ -128,10 +129,7 @@ final class Connection implements Client {
             activity.setUser(session.getUserId(), startup.user());
             inputExhaustedListener = session::onInputExhausted;
             copyStartListener = handler::reportWriteGroup;
-            outputFlushListener = () -> {
-                messageMemory.markSuspended();
-                handler.onOutputFlush();
-            };
+            outputFlushListener = () -> suspendMemory(handler);
             writer.writeAuthenticationOk();
             reportParameters(session);
             writer.writeBackendKeyData(key);
@@ -152,6 +150,27 @@ final class Connection implements Client {
             sendFatalError(error);
         } catch (SonmarException e) {
             sendFatalError(e);
+        } finally {
+            stopResultWatchdog();
+        }
+    }
+
+    /** Precedes each write to the socket. If the budgets for unread results are full, the client must not keep others waiting. */
+    private void suspendMemory(QueryHandler handler) {
+        boolean isMessageSuspended = messageMemory.trySuspend();
+        if (handler.onOutputFlush() && isMessageSuspended) {
+            stopResultWatchdog();
+        } else if (resultWatchdog == null) {
+            resultWatchdog = MessageMemory.watchResult();
+        } else {
+            resultWatchdog.recordProgress();
+        }
+    }
+
+    private void stopResultWatchdog() {
+        if (resultWatchdog != null) {
+            resultWatchdog.close();
+            resultWatchdog = null;
         }
     }
 
@@ -247,6 +266,11 @@ final class Connection implements Client {
         return statements;
     }
 
+    @Override
+    public boolean isRead(String sql) {
+        return ReadDetector.isRead(sql, statements::findSql);
+    }
+
     private void authenticateUser(String userName, ClientSecurity security) {
         if (security.tlsContext() != null && !(socket instanceof SSLSocket)) {
             throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
@@ -333,6 +357,7 @@ final class Connection implements Client {
                 writer.flush();
             }
         } finally {
+            stopResultWatchdog();
             cancellation.endOperation();
         }
         if (endsCycle) {
@@ -373,6 +398,8 @@ final class Connection implements Client {
         activity.setIdle(session);
         writer.writeReadyForQuery(session.getTransactionStatus());
         writer.flush();
+        stopResultWatchdog();
+        writer.releaseBuffer();
     }
 
     private void reportParameters(Session session) {

@@ -10,10 +10,13 @@ import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.functions.format.TypeOids;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes backend messages into a buffer. Output from the first provisional completion on is <em>held</em>: it is not
@@ -22,6 +25,8 @@ import java.util.List;
 final class MessageWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
+    private static final int MAX_IDLE_BUFFER_BYTES = 4096;
+
     private final OutputStream output;
     private final ConnectionCanceler cancellation;
     private final Runnable beforeSocketWrite;
@@ -29,6 +34,7 @@ final class MessageWriter {
     private final List<Integer> heldCompletionIndexes = new ArrayList<>();
 
     private ByteOutput buffer = new ByteOutput();
+    private @Nullable SoftReference<ByteOutput> releasedBuffer;
     /** The end of the last whole message. An error may leave a partial one after it. */
     private int completeBytes;
 
@@ -40,6 +46,10 @@ final class MessageWriter {
 
     /** Starts a message and returns the buffer for its body, which is valid until {@link #endMessage}. */
     ByteOutput startMessage(char type) {
+        if (releasedBuffer != null) {
+            buffer = Objects.requireNonNullElse(releasedBuffer.get(), buffer);
+            releasedBuffer = null;
+        }
         buffer.truncate(completeBytes);
         buffer.writeByte(type);
         buffer.writeInt(0);
@@ -70,6 +80,14 @@ final class MessageWriter {
         }
         completeBytes = 0;
         if (buffer.getBytes().length > 4 * FLUSH_THRESHOLD_BYTES) {
+            buffer = new ByteOutput();
+        }
+    }
+
+    /** Lets the garbage collector take a large, empty buffer until the next message, so that an idle connection has a fixed cost. */
+    void releaseBuffer() {
+        if (completeBytes == 0 && buffer.getBytes().length > MAX_IDLE_BUFFER_BYTES) {
+            releasedBuffer = new SoftReference<>(buffer);
             buffer = new ByteOutput();
         }
     }

@@ -76,8 +76,8 @@ final class Portal implements AutoCloseable {
         memory.markIdle();
     }
 
-    void markSuspended() {
-        memory.markSuspended();
+    boolean trySuspend() {
+        return memory.trySuspend();
     }
 
     /** Keeps the result set, which must still have the types that the client was told. */

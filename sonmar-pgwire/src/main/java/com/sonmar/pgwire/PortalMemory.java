@@ -95,10 +95,8 @@ public final class PortalMemory implements AutoCloseable {
         }
     }
 
-    void markSuspended() {
-        if (queuedReservation != null) {
-            queuedReservation.markSuspended();
-        }
+    boolean trySuspend() {
+        return queuedReservation == null || queuedReservation.trySuspend();
     }
 
     /** Is idempotent. */

@@ -127,11 +127,9 @@ final class QueryHandler implements AutoCloseable {
     }
 
     /** See {@link Session#onOutputFlush}. */
-    void onOutputFlush() {
-        session.onOutputFlush();
-        if (executingPortal != null) {
-            executingPortal.markSuspended();
-        }
+    boolean onOutputFlush() {
+        boolean isSessionSuspended = session.onOutputFlush();
+        return (executingPortal == null || executingPortal.trySuspend()) && isSessionSuspended;
     }
 
     void bindPortal(MessageBody body) {

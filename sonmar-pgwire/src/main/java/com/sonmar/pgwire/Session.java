@@ -52,8 +52,8 @@ public interface Session extends AutoCloseable {
     /** Called before each socket read: later statements may have been sent after this call. */
     void onInputExhausted();
 
-    /** Called before a write to the socket, which blocks for as long as the client does not read. */
-    void onOutputFlush();
+    /** Called before a write to the socket, which blocks for as long as the client does not read. Returns false if the session keeps memory for which others may wait. */
+    boolean onOutputFlush();
 
     TransactionStatus getTransactionStatus();
 

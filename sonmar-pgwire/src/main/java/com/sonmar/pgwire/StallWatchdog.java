@@ -7,19 +7,20 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Interrupts the thread that created it, which closes the socket that it reads, if its client stops in the middle of a message
- * while other messages wait for the memory.
+ * Interrupts the thread that created it, which closes the socket that it uses, if others wait for the memory of a message or a result
+ * that its client has stopped sending or receiving, or transfers so slowly that they would time out.
  */
 public final class StallWatchdog implements AutoCloseable {
-    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+    /** With the usual interval, this is half of the time for which a request waits. */
+    private static final int MAX_CONTENDED_CHECK_COUNT = 4;
 
     private final Thread reader = Thread.currentThread();
     private final Thread timer;
     private volatile boolean hasProgress;
     private boolean isClosed;
 
-    StallWatchdog(BooleanSupplier hasWaiters) {
-        timer = Thread.startVirtualThread(() -> watchProgress(hasWaiters));
+    StallWatchdog(BooleanSupplier hasWaiters, Duration checkInterval) {
+        timer = Thread.startVirtualThread(() -> watchProgress(hasWaiters, checkInterval));
     }
 
     /** Reads {@code input} up to its end or {@code maxLength}. */
@@ -43,17 +44,19 @@ public final class StallWatchdog implements AutoCloseable {
         timer.interrupt();
     }
 
-    private void watchProgress(BooleanSupplier hasWaiters) {
+    private void watchProgress(BooleanSupplier hasWaiters, Duration checkInterval) {
         try {
+            int contendedCount = 0;
             while (true) {
                 hasProgress = false;
-                Thread.sleep(STALL_TIMEOUT);
-                if (!hasProgress && hasWaiters.getAsBoolean()) {
+                Thread.sleep(checkInterval);
+                contendedCount = hasWaiters.getAsBoolean() ? contendedCount + 1 : 0;
+                if (contendedCount >= (hasProgress ? MAX_CONTENDED_CHECK_COUNT : 1)) {
                     interruptReader();
                 }
             }
         } catch (InterruptedException _) {
-            // The message has been read.
+            // The transfer has ended.
         }
     }
 

@@ -100,7 +100,9 @@ final class FakeSession implements Session {
     }
 
     @Override
-    public void onOutputFlush() {}
+    public boolean onOutputFlush() {
+        return true;
+    }
 
     @Override
     public void reportWriteGroup() {

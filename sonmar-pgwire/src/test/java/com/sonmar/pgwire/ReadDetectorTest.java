@@ -3,6 +3,8 @@ package com.sonmar.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +34,16 @@ class ReadDetectorTest {
     void rejectsWritesAndUnknownStatements(String sql) {
         assertThat(ReadDetector.isRead(sql)).isFalse();
         assertThat(ReadDetector.isReadJson(toJsonPrefix(sql))).isFalse();
+    }
+
+    @Test
+    void classifiesExecuteByItsPreparedStatement() {
+        Map<String, String> sqlByName =
+                Map.of("lookup", "PREPARE lookup AS SELECT $1", "load", "PREPARE load AS INSERT INTO t VALUES ($1)");
+        assertThat(ReadDetector.isRead("EXECUTE Lookup ('a", sqlByName::get)).isTrue();
+        assertThat(ReadDetector.isRead("EXECUTE load ('a", sqlByName::get)).isFalse();
+        assertThat(ReadDetector.isRead("SELECT 1; EXECUTE absent", sqlByName::get))
+                .isFalse();
     }
 
     private static byte[] toJsonPrefix(String sql) {

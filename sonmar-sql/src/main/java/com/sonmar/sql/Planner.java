@@ -102,10 +102,16 @@ public final class Planner {
                         statement.cutHint());
             case BoundStatement.Update update ->
                 new BoundStatement.Update(
-                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), null, LiteralSlots.bindLiterals(update.parameters(), shape));
+                        update.table(),
+                        LiteralSlots.bindLiterals(update.source(), shape),
+                        null,
+                        LiteralSlots.bindLiterals(update.parameters(), shape));
             case BoundStatement.Delete delete ->
                 new BoundStatement.Delete(
-                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), null, LiteralSlots.bindLiterals(delete.parameters(), shape));
+                        delete.table(),
+                        LiteralSlots.bindLiterals(delete.source(), shape),
+                        null,
+                        LiteralSlots.bindLiterals(delete.parameters(), shape));
             default -> throw new IllegalStateException("a statement of kind " + statement.kind() + " has a shape");
         };
     }

@@ -218,11 +218,12 @@ public final class MemoryAccount {
         }
 
         @Override
-        public void markSuspended() {
+        public boolean trySuspend() {
             synchronized (tree) {
                 if (heldBytes > 0 && suspendedBytes + requestedBytes / 2 <= limitBytes) {
                     releaseBytes(requestedBytes / 2);
                 }
+                return heldBytes == 0;
             }
         }
 

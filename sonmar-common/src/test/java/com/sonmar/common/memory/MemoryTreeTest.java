@@ -46,13 +46,13 @@ class MemoryTreeTest {
     @Test
     void suspendedReservationsAreBounded() {
         MemoryReservation first = account.reserveBytes(12 * tenthBytes);
-        first.markSuspended();
+        first.trySuspend();
         MemoryReservation second = account.reserveBytes(12 * tenthBytes);
-        second.markSuspended();
+        second.trySuspend();
         assertThat(account.tryReserveBytes(4 * tenthBytes)).isNull();
 
         first.close();
-        second.markSuspended();
+        second.trySuspend();
 
         assertThat(account.tryReserveBytes(4 * tenthBytes)).isNotNull();
     }

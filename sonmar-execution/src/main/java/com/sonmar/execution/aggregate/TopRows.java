@@ -1,6 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import com.sonmar.execution.memory.MemoryBudget;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.Lists;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.window.RankLimit;
@@ -89,7 +89,8 @@ public record TopRows(
      */
     public Batch expandRows(Batch groups, MemoryBudget.Reservation memory) {
         Batch keys = Batches.sliceColumns(groups, 0, groups.columns().size() - 1);
-        long fixedRowBytes = Batches.getFlatSizeInBytes(keys) / Math.max(1, keys.rowCount()) + (long) Long.BYTES * columns.size();
+        long fixedRowBytes =
+                Batches.getFlatSizeInBytes(keys) / Math.max(1, keys.rowCount()) + (long) Long.BYTES * columns.size();
         long[] estimatedBytes = {0};
         BinaryVector results = (BinaryVector) groups.columns().getLast();
         List<VectorBuilder> outputs =
@@ -107,17 +108,21 @@ public record TopRows(
                         long usedCount =
                                 limit.ranking() == Ranking.ROW_NUMBER ? Math.min(count, limit.maxRank()) : count;
                         estimatedBytes[0] += BUILDER_COPY_COUNT * usedCount * (fixedRowBytes + row.length);
- if (estimatedBytes[0] > memory.getSizeInBytes() + RESERVATION_STEP_BYTES) { memory.resize(estimatedBytes[0]); }
- for (long copy = 0; copy < usedCount; copy++) {
+                        if (estimatedBytes[0] > memory.getSizeInBytes() + RESERVATION_STEP_BYTES) {
+                            memory.resize(estimatedBytes[0]);
+                        }
+                        for (long copy = 0; copy < usedCount; copy++) {
                             decodeRow(ByteBuffer.wrap(row), outputs);
                             rowGroups.add(rowGroup);
                         }
                     });
         }
         int[] rows = rowGroups.build().toArray();
-        Batch expanded = Batches.appendColumns(keys.select(rows, rows.length), new Batch(Transforms.mapList(outputs, VectorBuilder::build), rows.length));
- memory.resize(Batches.getFlatSizeInBytes(expanded));
- return expanded;
+        Batch expanded = Batches.appendColumns(
+                keys.select(rows, rows.length),
+                new Batch(Transforms.mapList(outputs, VectorBuilder::build), rows.length));
+        memory.resize(Batches.getFlatSizeInBytes(expanded));
+        return expanded;
     }
 
     /** Adds {@code rows}, which have the values of {@link #columns}, to the {@link CountedTopRows} of {@code accumulator}. */

@@ -118,7 +118,10 @@ public final class MemoryBudget implements AutoCloseable {
             if (ticket == null || additionalBytes <= 0 || share == MemoryPool.Share.EXCLUSIVE) {
                 return;
             }
-            checkOpen(); if (!pool.isSmall(sizeInBytes)) { moveToShare(MemoryPool.Share.SHARED); }
+            checkOpen();
+            if (!pool.isSmall(sizeInBytes)) {
+                moveToShare(MemoryPool.Share.SHARED);
+            }
             if (pool.isContended(share, additionalBytes)) {
                 becomeExclusive(ticket);
             } else {
@@ -188,7 +191,9 @@ public final class MemoryBudget implements AutoCloseable {
     }
 
     private void moveToShare(MemoryPool.Share newShare) {
-        pool.addBytes(share, -reservedBytes - transientBytes); share = newShare; pool.addBytes(share, reservedBytes + transientBytes);
+        pool.addBytes(share, -reservedBytes - transientBytes);
+        share = newShare;
+        pool.addBytes(share, reservedBytes + transientBytes);
     }
 
     private void becomeExclusive(LargeQueryQueue.Ticket queueTicket) {

@@ -1,6 +1,5 @@
 package com.sonmar.execution.mirror;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,7 +67,10 @@ public final class ViewMirrors {
      * @param reader returns the {@link GroupChanges#toBatches} of the view from one of the cursors, if it can
      */
     public Optional<ViewMirror.Version> refreshMirror(
-            Fragment fragment, int shape, LongConsumer reserver, Function<List<ChangeCursor>, Optional<List<Batch>>> reader) {
+            Fragment fragment,
+            int shape,
+            LongConsumer reserver,
+            Function<List<ChangeCursor>, Optional<List<Batch>>> reader) {
         Map<ChangeCursor, ViewMirror.Version> starts = new LinkedHashMap<>();
         for (long tableId : Objects.requireNonNullElse(tableIdsByShape.getIfPresent(shape), List.<Long>of())) {
             if (entries.findValue(tableId) instanceof ViewMirror mirror) {
@@ -101,7 +104,7 @@ public final class ViewMirrors {
             return Optional.empty();
         }
         reserver.accept(estimatedBytes);
-// A mirror that is not admitted serves only this query.
+        // A mirror that is not admitted serves only this query.
         ViewMirror mirror = new ViewMirror(
                 nextMirrorId.incrementAndGet(),
                 aggregation,

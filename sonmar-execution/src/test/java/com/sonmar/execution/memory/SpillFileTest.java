@@ -27,4 +27,15 @@ class SpillFileTest {
                     .hasMessageContaining("wrong checksum");
         }
     }
+
+    /** The other threads of a failed query must not report a closed file in place of the cause. */
+    @Test
+    void interruptOfOneThreadLeavesTheFileUsable(@TempDir Path directory) {
+        try (SpillFile file = new SpillFile(
+                new SpillSpace(directory, 1000), _ -> Thread.currentThread().interrupt())) {
+            SpillFile.Extent extent = file.writeBytes(new byte[] {1, 2, 3});
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(file.readBytes(extent)).containsExactly(1, 2, 3);
+        }
+    }
 }

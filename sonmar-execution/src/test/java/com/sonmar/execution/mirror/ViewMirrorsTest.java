@@ -111,7 +111,8 @@ class ViewMirrorsTest {
 
         ViewMirror.Version next = mirrors.refreshMirror(
                         fragment,
-                        0, _ -> {},
+                        0,
+                        _ -> {},
                         cursors -> Optional.of((cursors.isEmpty()
                                         ? allGroups
                                         : new GroupChanges(

@@ -27,7 +27,8 @@ final class JsonbArrayIndex {
         this.elements = elements;
         entries = IntStream.range(0, elements.size())
                 .boxed()
-                .flatMapToLong(index -> hashScalars(elements.get(index), 0).mapToLong(hash -> (long) hash << Integer.SIZE | index))
+                .flatMapToLong(index ->
+                        hashScalars(elements.get(index), 0).mapToLong(hash -> (long) hash << Integer.SIZE | index))
                 .sorted()
                 .toArray();
     }
@@ -51,8 +52,11 @@ final class JsonbArrayIndex {
     /** A scalar's hash includes the keys above it. Equal numbers may differ in scale. */
     private static IntStream hashScalars(@Nullable Object value, int pathHash) {
         return switch (requireNonNull(value)) {
-            case Map<?, ?> members -> members.entrySet().stream()
-                    .flatMapToInt(member -> hashScalars(member.getValue(), 31 * pathHash + member.getKey().hashCode()));
+            case Map<?, ?> members ->
+                members.entrySet().stream()
+                        .flatMapToInt(member -> hashScalars(
+                                member.getValue(),
+                                31 * pathHash + member.getKey().hashCode()));
             case List<?> list -> list.stream().flatMapToInt(element -> hashScalars(element, pathHash));
             case BigDecimal number -> IntStream.of(31 * pathHash + Double.hashCode(number.doubleValue()));
             default -> IntStream.of(31 * pathHash + value.hashCode());

@@ -86,14 +86,15 @@ final class JsonbFunctions {
                 container instanceof Map<?, ?> all
                         && members.entrySet().stream()
                                 .allMatch(member -> contains(all.get(member.getKey()), member.getValue()));
-            case List<?> elements ->
-                container instanceof List<?> all && containsElements(all, elements);
+            case List<?> elements -> container instanceof List<?> all && containsElements(all, elements);
             case null, default -> Jsonb.areEqual(requireNonNull(part), container);
         };
     }
 
     private static boolean containsElements(List<?> container, List<?> parts) {
-        JsonbArrayIndex index = Math.min(container.size(), parts.size()) >= JsonbArrayIndex.MIN_ELEMENT_COUNT ? new JsonbArrayIndex(container) : null;
+        JsonbArrayIndex index = Math.min(container.size(), parts.size()) >= JsonbArrayIndex.MIN_ELEMENT_COUNT
+                ? new JsonbArrayIndex(container)
+                : null;
         return parts.stream()
                 .allMatch(part -> (index == null ? container.stream() : index.findCandidates(part))
                         .anyMatch(candidate -> contains(candidate, part)));

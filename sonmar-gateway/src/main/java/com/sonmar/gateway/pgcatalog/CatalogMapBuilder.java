@@ -1,6 +1,5 @@
 package com.sonmar.gateway.pgcatalog;
 
-import java.util.function.Predicate;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.sonmar.archive.SnapshotTotals;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +32,9 @@ final class CatalogMapBuilder {
             Map.of(DataType.INTEGER, "int", DataType.NUMERIC, "decimal", DataType.DOUBLE, "float");
 
     /** The tree's node, the two strings, and their positions in the array. */
-private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-private final CatalogSnapshot snapshot;
+    private final CatalogSnapshot snapshot;
     private final Map<ByteString, ByteString> entries = new TreeMap<>();
 
     CatalogMapBuilder(CatalogSnapshot snapshot) {
@@ -208,9 +208,9 @@ private final CatalogSnapshot snapshot;
     private void putEntry(Object key, @Nullable Object value) {
         if (value != null) {
             ByteString keyText = ByteString.ofUtf8(key.toString());
- ByteString valueText = ByteString.ofUtf8(value.toString());
- snapshot.context().reserveBytes(ENTRY_OVERHEAD_BYTES + keyText.bytes().length + valueText.bytes().length);
- entries.put(keyText, valueText);
+            ByteString valueText = ByteString.ofUtf8(value.toString());
+            snapshot.context().reserveBytes(ENTRY_OVERHEAD_BYTES + keyText.bytes().length + valueText.bytes().length);
+            entries.put(keyText, valueText);
         }
     }
 }

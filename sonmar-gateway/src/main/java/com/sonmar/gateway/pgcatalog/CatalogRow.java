@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** A row of a catalog table. A column that is not set is NULL or, after {@link #withZeroDefaults}, the zero of its type. */
 final class CatalogRow {
     /** An entry of the map, its value, and the value's copy in the plan. */
- private static final int BYTES_PER_VALUE = 96;
+    private static final int BYTES_PER_VALUE = 96;
 
- private final Map<String, @Nullable Object> valuesByColumn = new HashMap<>();
+    private final Map<String, @Nullable Object> valuesByColumn = new HashMap<>();
     private boolean hasZeroDefaults;
 
     CatalogRow set(String column, @Nullable Object value) {
@@ -25,9 +25,11 @@ final class CatalogRow {
         return this;
     }
 
-    long estimateBytes() { return BYTES_PER_VALUE * (1L + valuesByColumn.size()); }
+    long estimateBytes() {
+        return BYTES_PER_VALUE * (1L + valuesByColumn.size());
+    }
 
-Set<String> getColumnNames() {
+    Set<String> getColumnNames() {
         return valuesByColumn.keySet();
     }
 

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.pgcatalog;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.sonmar.archive.Archive;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -135,10 +135,12 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     }
 
     /** Returns the permissions of the selected roles. A policy may test them, so they are the latest, and not those of the cut. */
-    List<Permissions> listPermissions(Predicate<Account> isIncluded) { Catalog latest = context.getPermissions().catalog();
+    List<Permissions> listPermissions(Predicate<Account> isIncluded) {
+        Catalog latest = context.getPermissions().catalog();
         return new Roles(latest)
                 .listRoles().stream()
-                        .filter(isIncluded).map(role -> Permissions.forRole(role, latest))
+                        .filter(isIncluded)
+                        .map(role -> Permissions.forRole(role, latest))
                         .toList();
     }
 
@@ -160,7 +162,8 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** A user's privileges on a relation, under PostgreSQL's names. */
     record Grant(User user, CatalogRelation relation, List<String> privileges) {}
 
-    Stream<Grant> streamGrants(Predicate<Account> isIncluded) { List<Permissions> users = listPermissions(isIncluded);
+    Stream<Grant> streamGrants(Predicate<Account> isIncluded) {
+        List<Permissions> users = listPermissions(isIncluded);
         return streamRelations()
                 .flatMap(relation -> users.stream()
                         .map(permissions ->

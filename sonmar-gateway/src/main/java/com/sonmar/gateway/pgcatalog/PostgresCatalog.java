@@ -1,13 +1,11 @@
 package com.sonmar.gateway.pgcatalog;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
-import com.sonmar.common.schema.CatalogObject.Account;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sonmar.archive.Archive;
+import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TypeOids;
@@ -19,8 +17,10 @@ import com.sonmar.sql.statement.CatalogMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -49,17 +49,17 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
     }
 
     /** {@code isIncluded} selects the roles of a map that {@link CatalogMap#isKeyedByRole}. */
-public Value readMap(CatalogMap map, SystemContext context, Predicate<Account> isIncluded) {
+    public Value readMap(CatalogMap map, SystemContext context, Predicate<Account> isIncluded) {
         return new CatalogMapBuilder(new CatalogSnapshot(context, systemTables, archive)).buildValue(map, isIncluded);
     }
 
     private void registerTable(String qualifiedName, String name, Map<String, String> typesByColumn) {
         SystemTable<CatalogRow> table = new SystemTable<>(qualifiedName, context -> {
             List<CatalogRow> rows = new ArrayList<>();
- listRows(name, new CatalogSnapshot(context, systemTables, archive)).forEach(row -> {
-   context.reserveBytes(row.estimateBytes());
-   rows.add(row);
- });
+            listRows(name, new CatalogSnapshot(context, systemTables, archive)).forEach(row -> {
+                context.reserveBytes(row.estimateBytes());
+                rows.add(row);
+            });
             checkState(
                     rows.isEmpty()
                             || typesByColumn

@@ -58,7 +58,8 @@ public final class GatewaySession implements Session {
     private final SessionAudit audit;
     private final TemporarySchemas.Handle temporarySchema;
     private final LoadShedder.Ticket loadTicket;
-    private final StatementMemory statementMemory = new StatementMemory(this::blocksOtherWrites);
+    private final StatementMemory statementMemory =
+            new StatementMemory(this::blocksOtherWrites, sql -> getClient().isRead(sql));
     private Runnable connectionRelease = () -> {};
     private boolean isLastCommitDuplicate;
     private List<TableDefinition> lastScannedTables = List.of();
@@ -140,9 +141,11 @@ public final class GatewaySession implements Session {
         getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
     }
 
-    StatementMemory getStatementMemory() { return statementMemory; }
+    StatementMemory getStatementMemory() {
+        return statementMemory;
+    }
 
-void reserveParameterMemory(String sql, List<Value> parameters) {
+    void reserveParameterMemory(String sql, List<Value> parameters) {
         statementMemory.reserveForParameters(sql, parameters);
     }
 
@@ -261,8 +264,8 @@ void reserveParameterMemory(String sql, List<Value> parameters) {
     }
 
     @Override
-    public void onOutputFlush() {
-        statementMemory.markSuspended();
+    public boolean onOutputFlush() {
+        return statementMemory.trySuspend();
     }
 
     @Override

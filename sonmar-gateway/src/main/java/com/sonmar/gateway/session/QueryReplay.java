@@ -88,8 +88,8 @@ public final class QueryReplay implements AutoCloseable {
             Futures.sleep(POLL_INTERVAL);
         }
         // A query that ends the process must not run again at the next start.
- Files.delete(file);
- long startNanos = System.nanoTime();
+        Files.delete(file);
+        long startNanos = System.nanoTime();
         var _ = readiness.completeOnTimeout(true, READINESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         List<Query> queries =
                 Stream.of(saved).filter(services.recentQueries()::isRecent).toList();

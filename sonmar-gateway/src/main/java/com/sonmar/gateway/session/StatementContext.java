@@ -1,12 +1,12 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.type.ByteString;
-import com.sonmar.functions.expression.Expression;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.gateway.schema.SearchPath;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
@@ -36,7 +36,8 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
     /** Returns the client's values and then the session's. */
     List<Value> collectParameterValues(Parameters parameters, List<Value> clientValues) {
         session.getStatementMemory().releaseCatalogBytes();
-List<Value> values = new ArrayList<>(clientValues.subList(0, parameters.types().size()));
+        List<Value> values =
+                new ArrayList<>(clientValues.subList(0, parameters.types().size()));
         for (SessionValue value : parameters.sessionValues()) {
             values.add(
                     switch (value) {
@@ -46,10 +47,18 @@ List<Value> values = new ArrayList<>(clientValues.subList(0, parameters.types().
                         case SessionValue.PolicySubquery(PlanNode plan, long _) -> evaluatePolicySubquery(plan, values);
                         case SessionValue.PolicyCatalogMap(CatalogMap map) ->
                             session.getServices().postgresCatalog().readMap(map, toFreshContext(), _ -> true);
- case SessionValue.RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) -> {
-   Value name = roleName instanceof Expression.Parameter parameter ? values.get(parameter.index()) : ((Expression.Constant) roleName).value();
-   yield session.getServices().postgresCatalog().readMap(map, isInPolicy ? toFreshContext() : this, role -> ByteString.ofUtf8(role.name()).equals(name.object()));
- }
+                        case SessionValue.RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) -> {
+                            Value name = roleName instanceof Expression.Parameter parameter
+                                    ? values.get(parameter.index())
+                                    : ((Expression.Constant) roleName).value();
+                            yield session.getServices()
+                                    .postgresCatalog()
+                                    .readMap(
+                                            map,
+                                            isInPolicy ? toFreshContext() : this,
+                                            role -> ByteString.ofUtf8(role.name())
+                                                    .equals(name.object()));
+                        }
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());
@@ -79,9 +88,12 @@ List<Value> values = new ArrayList<>(clientValues.subList(0, parameters.types().
     }
 
     @Override
- public void reserveBytes(long byteCount) { session.getStatementMemory().reserveCatalogBytes(byteCount); }
+    public void reserveBytes(long byteCount) {
+        session.getStatementMemory().reserveCatalogBytes(byteCount);
+    }
 
- @Override public PinnedCut getCut() {
+    @Override
+    public PinnedCut getCut() {
         return cut;
     }
 

@@ -1,15 +1,15 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.type.Value;
-import com.sonmar.pgwire.ReadDetector;
+import com.sonmar.execution.memory.Cancellation;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +28,17 @@ final class StatementMemory {
 
     private static final int CATALOG_STEP_BYTES = 256 << 10;
 
-private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.STATEMENTS);
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.STATEMENTS);
 
     private final BooleanSupplier mayOvercommit;
+    private final Predicate<String> readCheck;
     private @Nullable MemoryReservation reservation;
     private String reservedSql = "";
-private long catalogBytes;
-private long reservedCatalogBytes;
+    private long catalogBytes;
+    private long reservedCatalogBytes;
 
-    StatementMemory(BooleanSupplier mayOvercommit) {
+    StatementMemory(BooleanSupplier mayOvercommit, Predicate<String> readCheck) {
+        this.readCheck = readCheck;
         this.mayOvercommit = mayOvercommit;
     }
 
@@ -77,39 +79,38 @@ private long reservedCatalogBytes;
     private void replaceReservation(String sql, long parameterBytes) {
         releaseMemory();
         reservation = ACCOUNT.reserveBytes(
-                estimateBytes(sql) + parameterBytes, mayOvercommit.getAsBoolean(), () -> ReadDetector.isRead(sql));
+                estimateBytes(sql) + parameterBytes, mayOvercommit.getAsBoolean(), () -> readCheck.test(sql));
         reservedSql = sql;
     }
 
     /** Counts the rows and maps of the catalog that a plan holds as constants. Their size is unknown beforehand, so it does not wait. */
- void reserveCatalogBytes(long byteCount) {
-   catalogBytes += byteCount;
-   long missingBytes = catalogBytes - reservedCatalogBytes;
-   if (missingBytes >= CATALOG_STEP_BYTES) {
-      Cancellation.checkInterrupted();
-      if (!ACCOUNT.tryAddBytes(missingBytes)) {
-         throw SqlState.OUT_OF_MEMORY.toException(
-            "the statement needs at least %d bytes for the catalog's rows, but large statements already hold %d of their %d bytes of this node's heap",
-            catalogBytes, ACCOUNT.getUsedBytes(), ACCOUNT.getLimitBytes());
-      }
-      reservedCatalogBytes = catalogBytes;
-   }
- }
-
- void releaseCatalogBytes() {
-   ACCOUNT.addBytes(-reservedCatalogBytes);
-   reservedCatalogBytes = 0;
-   catalogBytes = 0;
- }
-
- void markSuspended() {
- releaseCatalogBytes();
-        if (reservation != null) {
-            reservation.markSuspended();
+    void reserveCatalogBytes(long byteCount) {
+        catalogBytes += byteCount;
+        long missingBytes = catalogBytes - reservedCatalogBytes;
+        if (missingBytes >= CATALOG_STEP_BYTES) {
+            Cancellation.checkInterrupted();
+            if (!ACCOUNT.tryAddBytes(missingBytes)) {
+                throw SqlState.OUT_OF_MEMORY.toException(
+                        "the statement needs at least %d bytes for the catalog's rows, but large statements already hold %d of their %d bytes of this node's heap",
+                        catalogBytes, ACCOUNT.getUsedBytes(), ACCOUNT.getLimitBytes());
+            }
+            reservedCatalogBytes = catalogBytes;
         }
     }
 
-    void releaseMemory() { releaseCatalogBytes();
+    void releaseCatalogBytes() {
+        ACCOUNT.addBytes(-reservedCatalogBytes);
+        reservedCatalogBytes = 0;
+        catalogBytes = 0;
+    }
+
+    boolean trySuspend() {
+        releaseCatalogBytes();
+        return reservation == null || reservation.trySuspend();
+    }
+
+    void releaseMemory() {
+        releaseCatalogBytes();
         if (reservation != null) {
             reservation.close();
             reservation = null;

@@ -15,9 +15,9 @@ public interface SystemContext {
     PinnedCut getCut();
 
     /** Counts {@code byteCount} more bytes of computed rows until the statement has run, or throws SQLSTATE 53200. */
- void reserveBytes(long byteCount);
+    void reserveBytes(long byteCount);
 
- User getUser();
+    User getUser();
 
     /** Returns the user's permissions, which are not those of an old cut. */
     Permissions getPermissions();

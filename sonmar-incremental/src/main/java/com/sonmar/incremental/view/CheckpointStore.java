@@ -1,7 +1,5 @@
 package com.sonmar.incremental.view;
 
-import java.util.stream.Stream;
-import java.time.Instant;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.codec.WireCodec;
@@ -12,11 +10,13 @@ import com.sonmar.incremental.plan.PanelTemplate;
 import com.sonmar.incremental.request.ResidentRows;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +33,8 @@ public final class CheckpointStore {
     private static final Pattern OBJECT_NAME = Pattern.compile("/(\\d{1,18})-([^/]*)$");
     private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
- /** Of an empty object that exists while a worker restores the objects up to the time in its name. */
- private static final String MARKER_SUFFIX = ".restoring";
+    /** Of an empty object that exists while a worker restores the objects up to the time in its name. */
+    private static final String MARKER_SUFFIX = ".restoring";
 
     /** The encoded cut, with its table's definition. */
     private static final int STORED_VIEW_BYTES = 2 << 10;
@@ -49,7 +49,7 @@ public final class CheckpointStore {
 
     private volatile boolean hasListedObjects;
 
-private volatile @Nullable String markerLocation;
+    private volatile @Nullable String markerLocation;
 
     /**
      * @param template an encoded {@link PanelTemplate}, which only the view's owners decode
@@ -124,31 +124,37 @@ private volatile @Nullable String markerLocation;
         mayHaveObjects = true;
         List<ObjectName> objects = listObjects();
         hasListedObjects = true;
-        long failedMillis = findLatestMillis(objects.stream().filter(object -> object.workerName.equals(workerName + MARKER_SUFFIX) && !isExpired(object)));
- if (failedMillis > 0) {
-   LOGGER.warn("The views that were saved until {} are not restored, because their restore did not finish", Instant.ofEpochMilli(failedMillis));
- }
- List<ObjectName> readable = objects.stream()
-   .filter(object -> !isExpired(object) && object.writeMillis > failedMillis && !object.workerName.endsWith(MARKER_SUFFIX))
-   .toList();
- if (!readable.isEmpty()) {
-   String location = rootLocation + findLatestMillis(readable.stream()) + "-" + workerName + MARKER_SUFFIX;
-   store.write(location, new byte[0]);
-   markerLocation = location;
- }
- return TaskGroup.mapConcurrently(readable, MAX_CONCURRENT_READ_COUNT, object -> mapper.apply(readObject(object.location)));
- }
+        long failedMillis = findLatestMillis(objects.stream()
+                .filter(object -> object.workerName.equals(workerName + MARKER_SUFFIX) && !isExpired(object)));
+        if (failedMillis > 0) {
+            LOGGER.warn(
+                    "The views that were saved until {} are not restored, because their restore did not finish",
+                    Instant.ofEpochMilli(failedMillis));
+        }
+        List<ObjectName> readable = objects.stream()
+                .filter(object -> !isExpired(object)
+                        && object.writeMillis > failedMillis
+                        && !object.workerName.endsWith(MARKER_SUFFIX))
+                .toList();
+        if (!readable.isEmpty()) {
+            String location = rootLocation + findLatestMillis(readable.stream()) + "-" + workerName + MARKER_SUFFIX;
+            store.write(location, new byte[0]);
+            markerLocation = location;
+        }
+        return TaskGroup.mapConcurrently(
+                readable, MAX_CONCURRENT_READ_COUNT, object -> mapper.apply(readObject(object.location)));
+    }
 
- /** Declares that the process has survived all work on the objects of {@link #readViews}. */
- void finishRestore() {
-   if (markerLocation instanceof String location) {
-     store.delete(location);
-   }
- }
+    /** Declares that the process has survived all work on the objects of {@link #readViews}. */
+    void finishRestore() {
+        if (markerLocation instanceof String location) {
+            store.delete(location);
+        }
+    }
 
- private static long findLatestMillis(Stream<ObjectName> objects) {
-   return objects.mapToLong(ObjectName::writeMillis).max().orElse(0);
- }
+    private static long findLatestMillis(Stream<ObjectName> objects) {
+        return objects.mapToLong(ObjectName::writeMillis).max().orElse(0);
+    }
 
     private StoredCache readObject(String location) {
         try {

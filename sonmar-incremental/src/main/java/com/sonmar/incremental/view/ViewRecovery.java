@@ -313,7 +313,8 @@ public final class ViewRecovery {
                     view -> view.hasState()
                             ? CacheResult.of(CacheOutcome.REFRESHED)
                             : views.startIdleView(view, committedPositions.get()));
- store.finishRestore(); }
+            store.finishRestore();
+        }
 
         private static void forEachView(List<IncrementalView> listed, Function<IncrementalView, CacheResult> work) {
             TaskGroup.mapConcurrently(

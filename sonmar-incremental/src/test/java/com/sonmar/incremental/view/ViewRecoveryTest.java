@@ -92,7 +92,9 @@ class ViewRecoveryTest {
     void restoreThatDidNotFinishIsNotRepeated() {
         ViewRecovery.SavedViews saved = previousRecovery.readViews(_ -> true);
         saved.restoreViews().warmViews(tables::getPositions);
-        assertThat(previousRecovery.readViews(_ -> true).listRows()).as("after a finished restore").isNotEmpty();
+        assertThat(previousRecovery.readViews(_ -> true).listRows())
+                .as("after a finished restore")
+                .isNotEmpty();
 
         restoreViews("log");
         assertThat(checkOutcome(restarted, PANEL, Effort.EXISTING_VIEW)).isEqualTo(CacheOutcome.COLD);
@@ -100,10 +102,13 @@ class ViewRecoveryTest {
         now = now.plusSeconds(1);
         checkRefresh(previous, NOW, Effort.LOAD_ROWS);
         previousRecovery.saveViews();
-        assertThat(previousRecovery.readViews(_ -> true).listRows()).as("after a later save").isNotEmpty();
+        assertThat(previousRecovery.readViews(_ -> true).listRows())
+                .as("after a later save")
+                .isNotEmpty();
     }
 
-    @Test void requestWaitsForARestoreThatOutlastsTheTimeoutOfTheListing() {
+    @Test
+    void requestWaitsForARestoreThatOutlastsTheTimeoutOfTheListing() {
         ViewRecovery recovery = enableRecovery(restarted, "log");
         restarted
                 .getCache()

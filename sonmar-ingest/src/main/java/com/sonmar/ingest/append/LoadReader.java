@@ -22,7 +22,7 @@ public final class LoadReader {
     private final WriteMemoryPool.Reservation memory;
     private long reservedBytes;
     private long batchInputBytes;
- private long maxBatchInputBytes;
+    private long maxBatchInputBytes;
 
     public LoadReader(
             WriteCommand.Load load, String timeZone, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
@@ -63,7 +63,9 @@ public final class LoadReader {
     /** The variable-length values of an unfinished batch are estimated by the size of its input. The Arrow reader reserves its buffers itself. */
     private void reserveBatchMemory(int inputBytes) {
         batchInputBytes = Math.min(batchInputBytes + inputBytes, MAX_BATCH_BYTES);
-        if (batchInputBytes > maxBatchInputBytes) { reserveMemory(batchInputBytes - maxBatchInputBytes); maxBatchInputBytes = batchInputBytes;
+        if (batchInputBytes > maxBatchInputBytes) {
+            reserveMemory(batchInputBytes - maxBatchInputBytes);
+            maxBatchInputBytes = batchInputBytes;
         }
     }
 

@@ -1,6 +1,5 @@
 package com.sonmar.ingest.format;
 
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;

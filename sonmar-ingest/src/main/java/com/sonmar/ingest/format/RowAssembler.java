@@ -1,6 +1,5 @@
 package com.sonmar.ingest.format;
 
-import java.util.function.LongConsumer;
 import com.google.common.base.Ascii;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
@@ -10,6 +9,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,6 +55,7 @@ final class RowAssembler {
     /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
     private static final int CELL_BYTES = Long.BYTES + 1;
 
+    private static final int VALUE_STEP_BYTES = 64 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
 
     private final TableDefinition table;
@@ -61,8 +63,8 @@ final class RowAssembler {
     private final TextFormat textFormat;
     private final Map<String, Integer> fieldsByName = new HashMap<>();
     private final VectorBuilder[] builders;
- private final LongConsumer reserveMemory;
- private final int maxRowCount;
+    private final LongConsumer reserveMemory;
+    private final int maxRowCount;
 
     /** By column, the number of the last row that had an explicit NULL. */
     private final long[] lastNullRows;
@@ -76,9 +78,11 @@ final class RowAssembler {
     private boolean isRowUpdate;
     private boolean rowHasOperation;
     private int rowCount;
- private int reservedRowCount;
+    private int reservedRowCount;
     private long byteCount;
     private long jsonbByteCount;
+    private long objectByteCount;
+    private long reservedValueBytes;
     private long rowNumber = 1;
 
     /** Reads one row into the assembler. */
@@ -88,12 +92,15 @@ final class RowAssembler {
     }
 
     /** @param reserveMemory called with a byte count before the builders grow beyond their largest size so far */
-RowAssembler(TableDefinition table, String timeZone, LongConsumer reserveMemory) {
- this.reserveMemory = reserveMemory;
+    RowAssembler(TableDefinition table, String timeZone, LongConsumer reserveMemory) {
+        this.reserveMemory = reserveMemory;
         this.table = table;
         this.types = table.getColumnTypes().toArray(DataType[]::new);
-        this.maxRowCount = Math.clamp(Integer.highestOneBit(MAX_BATCH_BYTES / Math.max(1, CELL_BYTES * types.length)), INITIAL_CAPACITY, Batch.TARGET_ROW_COUNT);
-this.textFormat = new TextFormat(timeZone);
+        this.maxRowCount = Math.clamp(
+                Integer.highestOneBit(MAX_BATCH_BYTES / Math.max(1, CELL_BYTES * types.length)),
+                INITIAL_CAPACITY,
+                Batch.TARGET_ROW_COUNT);
+        this.textFormat = new TextFormat(timeZone);
         this.builders = new VectorBuilder[types.length];
         this.lastNullRows = new long[types.length];
         fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
@@ -107,9 +114,11 @@ this.textFormat = new TextFormat(timeZone);
     }
 
     /** Returns the most rows of a batch, which are fewer for a wide table. */
-int getMaxRowCount() { return maxRowCount; }
+    int getMaxRowCount() {
+        return maxRowCount;
+    }
 
-DataType getType(int column) {
+    DataType getType(int column) {
         return types[column];
     }
 
@@ -255,8 +264,9 @@ DataType getType(int column) {
         rowCount = 0;
         byteCount = 0;
         jsonbByteCount = 0;
+        objectByteCount = 0;
         while (rowCount < maxRowCount
-                && Math.max(byteCount, jsonbByteCount) < MAX_BATCH_BYTES
+                && Math.max(byteCount, jsonbByteCount + objectByteCount) < MAX_BATCH_BYTES
                 && source.readRow()) {
             if (isRowUpdate) {
                 recordUpdatedColumns(convertedColumns);
@@ -267,8 +277,9 @@ DataType getType(int column) {
                 }
             }
             rowHasOperation = false;
-            rowCount++; rowNumber++;
- reserveNextRow();
+            rowCount++;
+            rowNumber++;
+            reserveNextRow();
         }
         if (rowCount == 0) {
             return null;
@@ -285,14 +296,19 @@ DataType getType(int column) {
     }
 
     /** The builders double their capacity. */
- private void reserveNextRow() {
-   if (rowCount >= Math.max(INITIAL_CAPACITY, reservedRowCount) && rowCount < maxRowCount) {
-      reserveMemory.accept((2L * rowCount - reservedRowCount) * CELL_BYTES * types.length);
-      reservedRowCount = 2 * rowCount;
-   }
- }
+    private void reserveNextRow() {
+        long valueBytes = Math.min(jsonbByteCount + objectByteCount, MAX_BATCH_BYTES);
+        if (valueBytes >= reservedValueBytes + VALUE_STEP_BYTES) {
+            reserveMemory.accept(valueBytes - reservedValueBytes);
+            reservedValueBytes = valueBytes;
+        }
+        if (rowCount >= Math.max(INITIAL_CAPACITY, reservedRowCount) && rowCount < maxRowCount) {
+            reserveMemory.accept((2L * rowCount - reservedRowCount) * CELL_BYTES * types.length);
+            reservedRowCount = 2 * rowCount;
+        }
+    }
 
- SonmarException toValueError(SqlState state, int field, String value, String reason) {
+    SonmarException toValueError(SqlState state, int field, String value, String reason) {
         return state.toException(
                 "row %d, column %s, value %s: %s",
                 rowNumber,
@@ -305,14 +321,19 @@ DataType getType(int column) {
         return state.toException("row %d: %s", rowNumber, reason);
     }
 
-    /** A jsonb value can be far longer than its input, so its stored bytes are counted whenever its builder grows. */
+    /** A jsonb value, a numeric or an array can be far larger than its input, so its stored bytes are counted whenever its builder grows. */
     private VectorBuilder createBuilder(DataType type, int capacity) {
-        if (type.kind() != TypeKind.JSONB) {
+        if (type.kind() != TypeKind.JSONB && type.getRepresentation() != Representation.OBJECT) {
             return VectorBuilder.createWithDictionary(type, capacity);
         }
         AtomicLong countedBytes = new AtomicLong();
         return VectorBuilder.createChecked(type, capacity, size -> {
-            jsonbByteCount += size - countedBytes.getAndSet(size);
+            long addedBytes = size - countedBytes.getAndSet(size);
+            if (type.kind() == TypeKind.JSONB) {
+                jsonbByteCount += addedBytes;
+            } else {
+                objectByteCount += addedBytes;
+            }
             if (jsonbByteCount > 2L * InputRows.MAX_ROW_BYTES) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                         "the row is longer than %d bytes", InputRows.MAX_ROW_BYTES);

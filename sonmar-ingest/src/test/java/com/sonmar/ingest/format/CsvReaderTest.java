@@ -2,14 +2,20 @@ package com.sonmar.ingest.format;
 
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,5 +99,19 @@ class CsvReaderTest {
                 .hasMessageContainingAll("title", "name;amount");
         assertThat(readRows(CSV, "name\n\"name;amount\"\nname;web\n"))
                 .containsExactly("name=name;amount", "name=name;web");
+    }
+
+    /** Each value takes 54 kB. */
+    @Test
+    void boundsAndReservesABatchOfNumbersThatExceedTheirText() throws IOException {
+        TableDefinition table = new TableDefinition(
+                1, "numbers", List.of(new Column(1, "n", DataType.NUMERIC, true)), List.of(), 1, List.of(), null);
+        byte[] input = ("n\n" + "1e131071\n".repeat(200)).getBytes(StandardCharsets.UTF_8);
+        AtomicLong reservedBytes = new AtomicLong();
+        try (RowReader reader = RowReader.open(
+                new InputFormat.Csv(), new ByteArrayInputStream(input), table, "UTC", reservedBytes::addAndGet)) {
+            assertThat(requireNonNull(reader.readNext()).rows().rowCount()).isLessThan(100);
+            assertThat(reservedBytes).hasValueGreaterThan(1 << 20);
+        }
     }
 }

@@ -33,12 +33,16 @@ record LegacyBatchConverter(AbstractLegacyRecordBatch batch, BufferSupplier buff
             input.skipNBytes(recordBytes);
         });
         // Offsets are relative in version 1, unless a producer has left the batch's offset at 0.
-        long baseOffset = batch.magic() == RecordBatch.MAGIC_VALUE_V0 || batch.lastOffset() == 0 ? 0 : batch.lastOffset() - firstAndLastOffset[1];
+        long baseOffset = batch.magic() == RecordBatch.MAGIC_VALUE_V0 || batch.lastOffset() == 0
+                ? 0
+                : batch.lastOffset() - firstAndLastOffset[1];
         try (MemoryRecordsBuilder builder = MemoryRecords.builder(
                 ByteBuffer.allocate(batch.sizeInBytes()),
                 RecordBatch.MAGIC_VALUE_V2,
                 Compression.of(batch.compressionType()).build(),
-                batch.timestampType() == TimestampType.LOG_APPEND_TIME ? TimestampType.LOG_APPEND_TIME : TimestampType.CREATE_TIME,
+                batch.timestampType() == TimestampType.LOG_APPEND_TIME
+                        ? TimestampType.LOG_APPEND_TIME
+                        : TimestampType.CREATE_TIME,
                 baseOffset + firstAndLastOffset[0],
                 batch.maxTimestamp())) {
             readRecords((offset, recordBytes, input) -> copyRecord(baseOffset + offset, recordBytes, input, builder));
@@ -46,14 +50,22 @@ record LegacyBatchConverter(AbstractLegacyRecordBatch batch, BufferSupplier buff
         }
     }
 
-    private void copyRecord(long offset, int recordBytes, DataInputStream input, MemoryRecordsBuilder builder) throws IOException {
+    private void copyRecord(long offset, int recordBytes, DataInputStream input, MemoryRecordsBuilder builder)
+            throws IOException {
         // The checksum, which that of the batch covers, the version and the attributes.
         input.skipNBytes(Integer.BYTES + 2);
         long timestamp = batch.magic() == RecordBatch.MAGIC_VALUE_V0 ? RecordBatch.NO_TIMESTAMP : input.readLong();
         boolean isOversized = recordBytes > RecordTruncator.MAX_RECORD_BYTES;
-        ByteBuffer key = RecordTruncator.readPrefix(input, input.readInt(), isOversized ? RecordTruncator.MAX_KEY_BYTES + 1 : recordBytes);
-        ByteBuffer value = RecordTruncator.readPrefix(input, input.readInt(), isOversized ? RecordTruncator.MAX_VALUE_BYTES + 1 : recordBytes);
-        builder.appendWithOffset(offset, timestamp, key, value, isOversized ? RecordTruncator.createMarker(recordBytes) : Record.EMPTY_HEADERS);
+        ByteBuffer key = RecordTruncator.readPrefix(
+                input, input.readInt(), isOversized ? RecordTruncator.MAX_KEY_BYTES + 1 : recordBytes);
+        ByteBuffer value = RecordTruncator.readPrefix(
+                input, input.readInt(), isOversized ? RecordTruncator.MAX_VALUE_BYTES + 1 : recordBytes);
+        builder.appendWithOffset(
+                offset,
+                timestamp,
+                key,
+                value,
+                isOversized ? RecordTruncator.createMarker(recordBytes) : Record.EMPTY_HEADERS);
     }
 
     private void readRecords(RecordVisitor visitor) throws IOException {

@@ -1,6 +1,5 @@
 package com.sonmar.kafka.client;
 
-import org.apache.kafka.common.record.internal.AbstractLegacyRecordBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
@@ -18,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.AbstractLegacyRecordBatch;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -66,7 +66,9 @@ public final class RecordTruncator {
         try {
             Set<Long> oversizedBatchOffsets = new HashSet<>();
             for (MutableRecordBatch batch : records.batches()) {
-                if (batch instanceof DefaultRecordBatch candidate ? hasOversizedRecord(candidate) : batch.isCompressed() && batch.isValid()) {
+                if (batch instanceof DefaultRecordBatch candidate
+                        ? hasOversizedRecord(candidate)
+                        : batch.isCompressed() && batch.isValid()) {
                     oversizedBatchOffsets.add(batch.lastOffset());
                 }
             }
@@ -76,9 +78,10 @@ public final class RecordTruncator {
             ByteBufferOutputStream output = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             int position = 0;
             for (MutableRecordBatch batch : records.batches()) {
-                if (batch instanceof AbstractLegacyRecordBatch legacy && oversizedBatchOffsets.contains(batch.lastOffset())) {
- output.write(new LegacyBatchConverter(legacy, buffers).convertBatch());
- } else if (oversizedBatchOffsets.contains(batch.lastOffset())) {
+                if (batch instanceof AbstractLegacyRecordBatch legacy
+                        && oversizedBatchOffsets.contains(batch.lastOffset())) {
+                    output.write(new LegacyBatchConverter(legacy, buffers).convertBatch());
+                } else if (oversizedBatchOffsets.contains(batch.lastOffset())) {
                     output.write(rewriteBatch(
                             (DefaultRecordBatch) batch,
                             records.buffer().slice().slice(position, DefaultRecordBatch.RECORD_BATCH_OVERHEAD)));
@@ -173,11 +176,14 @@ public final class RecordTruncator {
         ByteBuffer key = readPrefix(record, ByteUtils.readVarint(record), MAX_KEY_BYTES + 1);
         ByteBuffer value = readPrefix(record, ByteUtils.readVarint(record), MAX_VALUE_BYTES + 1);
         ByteStreams.exhaust(record);
-        DefaultRecord.writeTo(output, offsetDelta, timestampDelta, key, value, createMarker(recordBytes)); }
+        DefaultRecord.writeTo(output, offsetDelta, timestampDelta, key, value, createMarker(recordBytes));
+    }
 
- static Header[] createMarker(int recordBytes) {
-   return new Header[] {new RecordHeader(SIZE_HEADER, Integer.toString(recordBytes).getBytes(UTF_8))};
- }
+    static Header[] createMarker(int recordBytes) {
+        return new Header[] {
+            new RecordHeader(SIZE_HEADER, Integer.toString(recordBytes).getBytes(UTF_8))
+        };
+    }
 
     static @Nullable ByteBuffer readPrefix(InputStream record, int length, int maxLength) throws IOException {
         if (length < 0) {

@@ -1,8 +1,5 @@
 package com.sonmar.kafka.client;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.TimestampType;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,12 +9,15 @@ import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RecordTruncatorTest {
@@ -81,10 +81,13 @@ class RecordTruncatorTest {
     @CsvSource({"0, GZIP", "0, LZ4", "1, SNAPPY", "1, LZ4"})
     void truncatesRecordsInCompressedBatchesOfOldFormats(byte magic, CompressionType type) {
         SimpleRecord oversized = new SimpleRecord(9, null, new byte[RecordTruncator.MAX_RECORD_BYTES]);
-        MemoryRecords legacy = MemoryRecords.withRecords(magic, 10, Compression.of(type).build(), TimestampType.CREATE_TIME, SMALL, oversized, SMALL);
-        SimpleRecord expected = new SimpleRecord(magic == 0 ? RecordBatch.NO_TIMESTAMP : SMALL.timestamp(), SMALL.key(), SMALL.value());
+        MemoryRecords legacy = MemoryRecords.withRecords(
+                magic, 10, Compression.of(type).build(), TimestampType.CREATE_TIME, SMALL, oversized, SMALL);
+        SimpleRecord expected =
+                new SimpleRecord(magic == 0 ? RecordBatch.NO_TIMESTAMP : SMALL.timestamp(), SMALL.key(), SMALL.value());
 
-        List<Record> records = Lists.newArrayList(truncator.truncateRecords(legacy).records());
+        List<Record> records =
+                Lists.newArrayList(truncator.truncateRecords(legacy).records());
 
         assertThat(records).map(Record::offset).containsExactly(10L, 11L, 12L);
         Record truncated = records.remove(1);

@@ -1,12 +1,12 @@
 package com.sonmar.sql.binder;
 
-import java.util.Set;
-import com.sonmar.common.type.TypeKind;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class SqlFunctions {
     private static final String INTERNAL_PREFIX = "internal.";
     private static final Set<TypeKind> TEXT_KINDS = Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR);
-private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDefinitions();
+    private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDefinitions();
 
     private final BindContext context;
     /** The arguments of the function whose body is being bound. */
@@ -95,25 +96,28 @@ private static final Map<String, List<Definition>> DEFINITIONS_BY_NAME = readDef
 
     Expression createLookup(Expression key, CatalogMap map) {
         boolean isInPolicy = context.getNamedRelations().isInPolicy();
- SessionValue entries = isInPolicy ? new SessionValue.PolicyCatalogMap(map) : map;
- if (map.isKeyedByRole() && findFixedText(requireNonNull(currentArguments).getFirst()) instanceof Expression roleName) {
-    entries = new SessionValue.RoleCatalogMap(map, roleName, isInPolicy);
- }
+        SessionValue entries = isInPolicy ? new SessionValue.PolicyCatalogMap(map) : map;
+        if (map.isKeyedByRole()
+                && findFixedText(requireNonNull(currentArguments).getFirst()) instanceof Expression roleName) {
+            entries = new SessionValue.RoleCatalogMap(map, roleName, isInPolicy);
+        }
         return context.getCoercions()
                 .createCall(
                         "map lookup", List.of(key, context.bindSessionValue(entries, DataType.ofArray(DataType.TEXT))));
     }
 
     /** Returns the constant or parameter whose value the text {@code argument} has, if there is one. */
- private static @Nullable Expression findFixedText(Expression argument) {
-   return switch (argument) {
-     case Expression.Constant _, Expression.Parameter _ -> argument;
-     case Expression.Cast cast when cast.type().equals(DataType.TEXT) && TEXT_KINDS.contains(cast.operand().type().kind()) -> findFixedText(cast.operand());
-     default -> null;
-   };
- }
+    private static @Nullable Expression findFixedText(Expression argument) {
+        return switch (argument) {
+            case Expression.Constant _, Expression.Parameter _ -> argument;
+            case Expression.Cast cast
+            when cast.type().equals(DataType.TEXT)
+                    && TEXT_KINDS.contains(cast.operand().type().kind()) -> findFixedText(cast.operand());
+            default -> null;
+        };
+    }
 
- private static Map<String, List<Definition>> readDefinitions() {
+    private static Map<String, List<Definition>> readDefinitions() {
         try {
             return Splitter.on(";\n")
                     .omitEmptyStrings()

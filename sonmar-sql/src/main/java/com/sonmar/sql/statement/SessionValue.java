@@ -1,7 +1,7 @@
 package com.sonmar.sql.statement;
 
-import com.sonmar.functions.expression.Expression;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
 
 /** A value that the session supplies on each execution. */
 public sealed interface SessionValue
@@ -9,7 +9,9 @@ public sealed interface SessionValue
                 SessionValue.UserName,
                 SessionValue.SessionUserName,
                 SessionValue.PolicySubquery,
-                SessionValue.PolicyCatalogMap, SessionValue.RoleCatalogMap, SessionValue.WriteNonce,
+                SessionValue.PolicyCatalogMap,
+                SessionValue.RoleCatalogMap,
+                SessionValue.WriteNonce,
                 CatalogMap {
     /** {@code pg_backend_pid()}, as an integer. */
     record BackendProcessId() implements SessionValue {}

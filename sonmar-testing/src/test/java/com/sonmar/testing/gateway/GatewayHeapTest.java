@@ -1,9 +1,5 @@
 package com.sonmar.testing.gateway;
 
-import org.postgresql.PGConnection;
-import java.io.StringReader;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CyclicBarrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +10,7 @@ import com.sonmar.testing.TestCluster;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.net.HttpURLConnection;
 import java.net.Socket;
 import java.net.URI;
@@ -30,9 +27,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +40,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Large statements and large HTTP results, which together exceed the gateway's heap, are all served. */
 class GatewayHeapTest {
@@ -465,7 +465,8 @@ class GatewayHeapTest {
     void rankPanelWhoseTiesExceedTheHeapRunsItsOrdinaryPlan() throws SQLException {
         cluster.execute("CREATE TABLE ties (t timestamptz NOT NULL, store int, note text) WITH (time_column = 't')");
         for (int load = 0; load < 10; load++) {
-            cluster.execute("INSERT INTO ties SELECT now(), n % 400, repeat('x', 1000) FROM generate_series(1, 50000) n");
+            cluster.execute(
+                    "INSERT INTO ties SELECT now(), n % 400, repeat('x', 1000) FROM generate_series(1, 50000) n");
         }
         assertRefreshesReturn(List.of("500000", "1000"), """
                 SELECT count(*), max(length(note)) FROM (SELECT note, dense_rank() OVER (PARTITION BY store ORDER BY t > '2000-01-01') AS day_rank
@@ -483,11 +484,14 @@ class GatewayHeapTest {
     @Test
     void servesConcurrentQueriesWithWideBatches() {
         String columns = IntStream.range(0, 100).mapToObj("n + %d"::formatted).collect(Collectors.joining(", "));
-        runConcurrently(200, (connection, index) -> assertThat(new SqlClient(connection)
-                        .queryRows("SELECT %s FROM generate_series(1::bigint, 20000) AS series_%s (n) ORDER BY n %% 977, n LIMIT 1"
-                                .formatted(columns, "x".repeat(index % 20) + "y".repeat(index / 20))))
-                .singleElement()
-                .satisfies(row -> assertThat(row).startsWith("977", "978")));
+        runConcurrently(
+                200,
+                (connection, index) -> assertThat(new SqlClient(connection)
+                                .queryRows(
+                                        "SELECT %s FROM generate_series(1::bigint, 20000) AS series_%s (n) ORDER BY n %% 977, n LIMIT 1"
+                                                .formatted(columns, "x".repeat(index % 20) + "y".repeat(index / 20))))
+                        .singleElement()
+                        .satisfies(row -> assertThat(row).startsWith("977", "978")));
     }
 
     /** The input of each load has 6 KB, and its rows take 20 MB. */
@@ -496,10 +500,12 @@ class GatewayHeapTest {
         cluster.execute(IntStream.range(0, 800)
                 .mapToObj("c%d bigint"::formatted)
                 .collect(Collectors.joining(", ", "CREATE TABLE sparse (", ")")));
-        runConcurrently(40, (connection, _) -> connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn("COPY sparse (c0) FROM STDIN", new StringReader("1\n".repeat(3000))));
+        runConcurrently(
+                40,
+                (connection, _) -> connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY sparse (c0) FROM STDIN", new StringReader("1\n".repeat(3000))));
         assertThat(cluster.queryRows("SELECT count(*) FROM sparse")).containsExactly(List.of("120000"));
     }
 
@@ -510,7 +516,9 @@ class GatewayHeapTest {
             client.execute("CREATE ROLE analysts; CREATE SCHEMA reports; CREATE TABLE reports.source (id int)");
             for (int start = 0; start < 1000; start += 100) {
                 client.execute(IntStream.range(start, start + 100)
-                        .mapToObj("CREATE VIEW reports.view_%1$d AS TABLE reports.source; CREATE USER analyst_%1$d IN ROLE analysts"::formatted)
+                        .mapToObj(
+                                "CREATE VIEW reports.view_%1$d AS TABLE reports.source; CREATE USER analyst_%1$d IN ROLE analysts"
+                                        ::formatted)
                         .collect(Collectors.joining(";")));
             }
             client.execute("GRANT SELECT ON ALL TABLES IN SCHEMA reports TO analysts");
@@ -518,10 +526,11 @@ class GatewayHeapTest {
                             + " AND NOT has_table_privilege('analyst_1', 'reports.source', 'insert')"))
                     .isEqualTo("t");
             // The second call has the cached plan of the first.
- String insertCheck = "SELECT has_table_privilege('%s', 'reports.source', 'insert')";
- assertThat(client.queryValue(insertCheck.formatted("analyst_1"))).isEqualTo("f");
- assertThat(client.queryValue(insertCheck.formatted("sonmar"))).isEqualTo("t");
- try (PreparedStatement statement = client.connection() .prepareStatement("SELECT has_column_privilege(?, 'reports.source', 'id', 'select')")) {
+            String insertCheck = "SELECT has_table_privilege('%s', 'reports.source', 'insert')";
+            assertThat(client.queryValue(insertCheck.formatted("analyst_1"))).isEqualTo("f");
+            assertThat(client.queryValue(insertCheck.formatted("sonmar"))).isEqualTo("t");
+            try (PreparedStatement statement = client.connection()
+                    .prepareStatement("SELECT has_column_privilege(?, 'reports.source', 'id', 'select')")) {
                 statement.setString(1, "analyst_2");
                 ResultSet rows = statement.executeQuery();
                 assertThat(rows.next() && rows.getBoolean(1)).isTrue();

@@ -12,12 +12,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -116,6 +118,25 @@ class LargeStatementWaitTest {
         }
 
         assertThat(cluster.queryRows("SELECT count(*) FROM " + table)).containsExactly(List.of("3"));
+    }
+
+    /** The budget for unread results holds three of them, so the fourth keeps its reservations until its client is disconnected. */
+    @Test
+    void unreadResultsBeyondTheirBudgetDoNotBlockAnotherStatement() throws IOException {
+        List<WireClient> readers = new ArrayList<>();
+        try (WireClient other = connectClient()) {
+            for (int index = 0; index < 4; index++) {
+                readers.add(connectClient());
+                sendStatement(readers.getLast(), "SELECT left($1, 1000) FROM generate_series(1, 20000)", false);
+                readers.getLast().readUntil('D');
+            }
+            sendStatement(other, "SELECT length($1::text)", false);
+            assertThat(other.readUntil('D')).asString(StandardCharsets.UTF_8).endsWith("7200000");
+        } finally {
+            for (WireClient reader : readers) {
+                reader.close();
+            }
+        }
     }
 
     private static FutureTask<byte[]> startStatement(String sql, boolean usesParameter) {
