@@ -11,7 +11,7 @@ public final class GatewaySettings {
             25_000,
             1,
             1_000_000,
-            "SQL connections that one gateway accepts. The user sonmar may open 16 more.");
+            "SQL connections that one gateway accepts; at most 7,000 for each GiB of its heap, or 2,800 with TLS. The user sonmar may open 16 more.");
     public static final Setting<Long> MAX_MESSAGE_SIZE = Setting.ofByteSize(
             "gateway.max-message-size",
             "64MiB",

@@ -4,6 +4,9 @@ import com.sonmar.common.concurrent.Carriers;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +30,17 @@ import org.slf4j.LoggerFactory;
 public final class PgwireServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PgwireServer.class);
     private static final int RESERVED_SESSION_COUNT = 16;
+
+    /** The buffers, the thread's stack and the session of an idle connection. */
+    private static final int CONNECTION_BYTES = 32 << 10;
+
+    private static final int TLS_CONNECTION_BYTES = 80 << 10;
+
+    /** Of the connections that the heap has room for. The others are for logins, cancel requests and the superuser. */
+    private static final double SESSION_FRACTION = 0.875;
+
+    private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.CONNECTIONS);
+
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final int CORE_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
@@ -42,6 +56,8 @@ public final class PgwireServer implements AutoCloseable {
     private final SessionFactory sessionFactory;
     private final Limits limits;
     private final ClientSecurity security;
+    private final int connectionBytes;
+    private final int maxSessionCount;
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final SecureRandom random = new SecureRandom();
 
@@ -70,6 +86,9 @@ public final class PgwireServer implements AutoCloseable {
         this.listener = listener;
         this.sessionFactory = sessionFactory;
         this.limits = limits;
+        connectionBytes = security.tlsContext() == null ? CONNECTION_BYTES : TLS_CONNECTION_BYTES;
+        maxSessionCount =
+                (int) Math.min(limits.maxSessions(), SESSION_FRACTION * ACCOUNT.getLimitBytes() / connectionBytes);
 
         timer.setRemoveOnCancelPolicy(true);
         var _ = timer.scheduleWithFixedDelay(
@@ -152,6 +171,10 @@ public final class PgwireServer implements AutoCloseable {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
+                if ((long) sockets.size() * connectionBytes >= ACCOUNT.getLimitBytes()) {
+                    closeSocket(socket);
+                    continue;
+                }
                 sockets.add(socket);
                 Runnable endLogin = logins.startLogin();
                 Thread.ofVirtual().name("pgwire-" + socket.getPort()).start(() -> serveConnection(socket, endLogin));
@@ -171,6 +194,7 @@ public final class PgwireServer implements AutoCloseable {
         CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
         ConnectionCanceler cancellation = new ConnectionCanceler(timer);
         cancellations.put(key, cancellation);
+        ACCOUNT.addBytes(connectionBytes);
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
@@ -181,10 +205,12 @@ public final class PgwireServer implements AutoCloseable {
             if (startup == null || listener.isClosed()) {
                 return;
             }
-            int limit = limits.maxSessions() + (startup.user().equals(limits.superuser()) ? RESERVED_SESSION_COUNT : 0);
+            int limit = maxSessionCount + (startup.user().equals(limits.superuser()) ? RESERVED_SESSION_COUNT : 0);
             if (sessionCount.getAndUpdate(count -> count < limit ? count + 1 : count) >= limit) {
                 connection.sendFatalError(SqlState.TOO_MANY_CONNECTIONS.toException(
-                        "too many connections: the limit is %d", limits.maxSessions()));
+                        "too many connections: the limit is %d%s",
+                        maxSessionCount,
+                        maxSessionCount < limits.maxSessions() ? ", for which the gateway's heap has room" : ""));
                 return;
             }
             try {
@@ -200,6 +226,7 @@ public final class PgwireServer implements AutoCloseable {
             endLogin.run();
             cancellations.remove(key);
             sockets.remove(socket);
+            ACCOUNT.addBytes(-connectionBytes);
         }
     }
 

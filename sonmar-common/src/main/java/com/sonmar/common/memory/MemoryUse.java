@@ -27,6 +27,8 @@ public enum MemoryUse {
     /** The fixed cost of each tail and of each of its chunks. */
     TAILS("tails", 0.25, Duration.ZERO),
     KAFKA_BATCHES("Kafka batches", 0.125, Duration.ZERO),
+    /** The fixed cost of each SQL connection. */
+    CONNECTIONS("connections", 0.25, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.
     QUERIES("queries", 1, Duration.ZERO),
     WRITES("writes", 1, Duration.ZERO),

@@ -543,6 +543,26 @@ class GatewayHeapTest {
         }
     }
 
+    /** A quarter of the heap holds about 3,000 connections. */
+    @Test
+    void refusesConnectionsThatExceedTheirMemory() throws SQLException {
+        List<Connection> connections = new ArrayList<>();
+        try {
+            assertThatThrownBy(() -> {
+                        while (connections.size() < 4000) {
+                            connections.add(cluster.openConnection());
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53300");
+            assertThat(new SqlClient(connections.getFirst()).queryValue("SELECT 1"))
+                    .isEqualTo("1");
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
     private interface ClientTask {
         void run(Connection connection, int index) throws SQLException, IOException;
     }
