@@ -64,10 +64,21 @@ public final class CacheClient {
             boolean hedgesEarly,
             MemoryBudget budget) {
         for (Attempt attempt = Attempt.FIRST; ; ) {
-            List<Member> owners =
-                    directory.getAssignment().listViewOwners(placementKey, directory::isAvailable, System.nanoTime());
+            WorkerAssignment assignment = directory.getAssignment();
+            List<Member> owners = assignment.listViewOwners(placementKey, directory::isAvailable, System.nanoTime());
             Member worker = owners.getFirst();
             try {
+                if (!assignment.isResponsive(worker) && assignment.isResponsive(owners.getLast())) {
+                    // An owner that still warms up is ranked last, since it would answer other requests with a scan.
+                    worker = owners.getLast();
+                    CacheResult result = callOwner(
+                            new Route(worker, owners.getFirst(), placementKey, false, attempt, budget),
+                            shortRequest.withEffort(CacheRequest.Effort.EXISTING_VIEW),
+                            request.withEffort(CacheRequest.Effort.EXISTING_VIEW));
+                    if (result.hasOutput()) {
+                        return result;
+                    }
+                }
                 for (int index = 0; owners.size() > 1 && index < owners.size(); index++) {
                     worker = owners.get(index);
                     CacheResult result = callOwner(

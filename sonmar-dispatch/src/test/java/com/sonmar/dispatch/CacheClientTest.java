@@ -1,6 +1,7 @@
 package com.sonmar.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
@@ -63,6 +64,10 @@ class CacheClientTest implements RpcClient {
             CacheRequest.Effort.LOAD_ROWS);
 
     private long nowNanos;
+
+    /** Worker 1 then answers no status poll, and worker 2 is cold. */
+    private volatile boolean isOwnerSlow;
+
     private final AtomicInteger cancelCount = new AtomicInteger();
     private final CacheClient client = new CacheClient(
             new WorkerClient(
@@ -135,6 +140,18 @@ class CacheClientTest implements RpcClient {
         }
     }
 
+    @Test
+    void refreshesOnAColdStandbyWhileTheWarmOwnerIsUnresponsive() {
+        ownerReply.complete(createOwnerPage());
+        standby = () -> CompletableFuture.completedFuture(createPage(CacheOutcome.REFRESHED, STANDBY_ROW_COUNT));
+        isOwnerSlow = true;
+
+        // The pause before each refresh outlasts the effect of the previous reply.
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(400))
+                .until(() -> refreshView() == STANDBY_ROW_COUNT);
+    }
+
     @Override
     public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         return answerCall(address, method, request).thenApply(method.replyType()::cast);
@@ -143,7 +160,15 @@ class CacheClientTest implements RpcClient {
     private CompletableFuture<?> answerCall(NodeAddress address, RpcMethod<?, ?> method, Object request) {
         if (request instanceof WorkerProtocol.CacheMessage message
                 && message.request() instanceof CacheRequest.PanelRefresh refresh) {
-            return refresh.effort() == CacheRequest.Effort.SMALL_COPY ? standby.get() : ownerReply;
+            return refresh.effort() == CacheRequest.Effort.SMALL_COPY
+                            || (refresh.effort() == CacheRequest.Effort.EXISTING_VIEW && isOwnerSlow)
+                    ? standby.get()
+                    : ownerReply;
+        }
+        if (isOwnerSlow && method.equals(WorkerProtocol.GET_STATUS)) {
+            return address.port() == 1
+                    ? new CompletableFuture<>()
+                    : CompletableFuture.completedFuture(new WorkerStatus(2, List.of(), false, List.of()));
         }
         if (method.equals(WorkerProtocol.CANCEL) && ownerReply.isDone()) {
             cancelCount.incrementAndGet();

@@ -117,6 +117,18 @@ class StoreOutageTest {
         assertThat(client.queryValue(panel.formatted(2023))).isEqualTo("100000");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a worker needs the snapshot and its key index before it can copy a peer's rows",
+            withExceptions = AssertionError.class)
+    void restartedWorkerWarmsUpFromItsPeer() throws SQLException {
+        cluster.getProcesses().killNode("worker-2");
+        createView("SELECT count(*), sum(amount) FROM orders");
+        cluster.getProcesses().killNode(OBJECT_STORE);
+
+        assertThat(cluster.getProcesses().startNode("worker-2")).isTrue();
+    }
+
     private void createView(String panel) throws SQLException {
         for (int round = 0; round < 3; round++) {
             client.queryRows(panel);
