@@ -162,6 +162,11 @@ public final class FragmentCache implements AutoCloseable {
         stores.setOwnedShards(shards);
     }
 
+    /** See {@link SegmentStores#hasRoomForShards}. */
+    public boolean hasRoomForShards(Set<Integer> addedShards) {
+        return stores.hasRoomForShards(addedShards);
+    }
+
     /** See {@link SegmentStores#describeRows}. */
     public List<ResidentRows> describeRows() {
         return stores.describeRows();

@@ -112,6 +112,12 @@ record WarmUp(
         }
         cache.skipRestore();
         boolean overflowsToDisk = !isTakeover.test(workingSets.keySet());
+        if (!overflowsToDisk && !cache.hasRoomForShards(shards)) {
+            LOGGER.warn(
+                    "This worker does not take over shards {}: their rows would not fit beside its own",
+                    new TreeSet<>(shards));
+            return ShardOwnership.LoadResult.REFUSED;
+        }
         Set<String> refusedTables = new ConcurrentSkipListSet<>();
         List<Runnable> loads = new ArrayList<>();
         workingSets.values().stream()

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 record PartitionEviction(List<SegmentStore> stores, SegmentBudget budget, ToLongFunction<Medium> residentBytes) {
     /** A partition returns from the disk only if this part of the memory stays available, so that it does not move back at once. */
-    private static final double RETURN_MARGIN_FRACTION = 0.1;
+    static final double RETURN_MARGIN_FRACTION = 0.1;
 
     /** @param storeBytes 0 if the partition is idle */
     private record Candidate(SegmentStore store, Partition partition, long idleNanos, long storeBytes) {}

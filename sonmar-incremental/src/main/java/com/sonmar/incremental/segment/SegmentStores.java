@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Sets;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -178,6 +179,29 @@ public final class SegmentStores implements AutoCloseable {
                 closeStore(store);
             }
         }
+    }
+
+    /**
+     * Returns whether the memory would hold the windows of all owned shards, if {@code addedShards} of them became as large as the others.
+     * The estimate of a load omits the changes, and may be low.
+     */
+    public boolean hasRoomForShards(Set<Integer> addedShards) {
+        long nowNanos = System.nanoTime();
+        long heldBytes = streamCountedStores()
+                .filter(store -> Collections.disjoint(store.getSource().getShards(), addedShards))
+                .mapToLong(store -> store.getChanges().getSizeInBytes()
+                        + store.getPartitions().getPartitions().stream()
+                                .filter(partition -> store.isInWindow(partition)
+                                        || (partition.medium() == Medium.MEMORY
+                                                && partition.isUsedWithin(Partition.ACTIVE_PERIOD, nowNanos)))
+                                .mapToLong(Partition::getSizeInBytes)
+                                .sum())
+                .sum();
+        int heldCount = Sets.difference(ownedShards, addedShards).size();
+        return heldCount == 0
+                || addedShards.isEmpty()
+                || heldBytes * (heldCount + addedShards.size()) / heldCount
+                        <= (1 - PartitionEviction.RETURN_MARGIN_FRACTION) * budget.getLimitBytes(Medium.MEMORY);
     }
 
     public Set<Integer> getOwnedShards() {

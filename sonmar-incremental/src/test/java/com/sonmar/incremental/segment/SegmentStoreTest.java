@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableMap;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SqlState;
@@ -192,6 +193,22 @@ class SegmentStoreTest extends StoreFixture {
                     .isLessThan(Math.min(loadedBytes, OFF_HEAP_BYTES));
             upsertRecentRows(0, 1000);
             cuts.forEach(positions -> checkQuery(panel, positions, evaluator));
+        }
+    }
+
+    @Test
+    void projectsTheSizeOfAddedShardsFromTheHeldOnes() {
+        upsertRecentRows(0, 1000);
+        Set<Integer> heldShards = Set.copyOf(tables.getCut("orders").listShards());
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            stores.setOwnedShards(heldShards);
+            checkQuery(TOTALS, tables.getPositions(), delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26)));
+            long shardBytes = stores.getSizeInBytes(Medium.MEMORY) / heldShards.size();
+
+            assertThat(stores.hasRoomForShards(Set.of(heldShards.size()))).isTrue();
+            assertThat(stores.hasRoomForShards(
+                            ContiguousSet.closedOpen(heldShards.size(), (int) (OFF_HEAP_BYTES / shardBytes))))
+                    .isFalse();
         }
     }
 
