@@ -460,8 +460,8 @@ public final class WorkerClient {
         }
         // A substitute must first read the tails from the log, so moving work off a busy worker overloads the others
         // too.
-        boolean isOnlySlow = failure instanceof RpcException lostReply
-                && lostReply.getDelivery() == RpcException.Delivery.UNKNOWN
+        boolean isOnlySlow = failure instanceof RpcException unanswered
+                && unanswered.mayBeDelay()
                 && directory.hasRepliedWithin(
                         worker, workerTimeout.multipliedBy(9).dividedBy(10));
         if (!isOnlySlow) {

@@ -15,6 +15,7 @@ import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
+import com.sonmar.rpc.RpcException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,17 @@ class WorkerClientTest {
     void failsAtTheTimeoutOnASilentWorker() {
         assertThatThrownBy(() -> runAttempts(3, false)).hasMessage(FAILURE.getMessage());
         assertThat(attemptCount).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void fullSendQueueDoesNotFailAWorkerThatReplies() {
+        client.getDirectory().recordReply(WORKER);
+
+        client.prepareRetry(WORKER, WorkerClient.Attempt.FIRST, RpcException.createSendQueueFull("too many unsent bytes"));
+        assertThat(client.getDirectory().isAvailable(WORKER)).isTrue();
+
+        client.prepareRetry(WORKER, WorkerClient.Attempt.FIRST, FAILURE);
+        assertThat(client.getDirectory().isAvailable(WORKER)).isFalse();
     }
 
     private List<String> runAttempts(int failureCount, boolean hasReplies) {

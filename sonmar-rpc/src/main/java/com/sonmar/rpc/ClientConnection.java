@@ -105,8 +105,9 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
                 timeout);
         long queuedBytes = unsentBytes.getAndAdd(call.requestBytes);
         if (queuedBytes > maxUnsentBytes) {
-            failCall(call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key());
-            return call.result;
+            unsentBytes.addAndGet(-call.requestBytes);
+            return CompletableFuture.failedFuture(RpcException.createSendQueueFull(describeFailure(
+                    call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key())));
         }
         HandoffBatch.submitTask(callStarter, () -> startCall(call));
         return call.result;
@@ -258,6 +259,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
 
     private void reportFailure(Call<?> call, Delivery delivery, String reason) {
         call.result.completeExceptionally(new RpcException(
-                delivery, call.method.name() + " on " + address + " failed: " + reason, connectFailure));
+                delivery, describeFailure(call, reason), connectFailure));
+    }
+
+    private String describeFailure(Call<?> call, String reason) {
+        return call.method.name() + " on " + address + " failed: " + reason;
     }
 }

@@ -168,6 +168,7 @@ class NettyTransportTest {
             last = sendRequest(large);
         }
         assertDelivery(last, Delivery.NOT_DELIVERED);
+        assertThat(((RpcException) getFailure(last)).mayBeDelay()).isTrue();
         assertThat(arrivalCount).hasValue(1);
 
         gate.complete(SMALL);
