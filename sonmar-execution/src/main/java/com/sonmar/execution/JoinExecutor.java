@@ -97,7 +97,7 @@ final class JoinExecutor {
                                 .map(buildsLeft ? Comparison::left : Comparison::right)
                                 .toList()
                         : List.of(),
-                dropsUnmatchedProbeRows);
+                dropsUnmatchedProbeRows, Math.min(runner.getBuildQuota().getMaxBroadcastBytes(), BuildQuota.computeFragmentRoom(probe)));
         if (shuffled != null
                 || (!keys.isEmpty()
                         && !runner.getBuildQuota().tryReserve(buffered.rows().getSizeInBytes()))) {
@@ -143,7 +143,7 @@ final class JoinExecutor {
     }
 
     private PipelineRelation prepareProbe(JoinType joinType, PipelineRelation probe, Batch build) {
-        PipelineRelation located = !probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES
+        PipelineRelation located = !probe.isLocal() && build.getSizeInBytes() > BuildQuota.computeFragmentRoom(probe)
                 ? runner.moveToGateway(probe)
                 : probe;
         // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
@@ -152,7 +152,7 @@ final class JoinExecutor {
 
     /** Leaves a large build side on the workers, partitioned by {@code keys}. Otherwise it fills {@code buffered}, and returns null. */
     private @Nullable Shuffle evaluateBuildSide(
-            PipelineRelation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter) {
+            PipelineRelation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter, long maxBroadcastBytes) {
         RowLayout layout = buffered.layout();
         int columnCount = layout.getTypes().size();
         List<Expression> columns = new ArrayList<>(ColumnMapping.createReferences(layout.getTypes(), 0));
@@ -171,7 +171,7 @@ final class JoinExecutor {
                 new Partitioning(
                         ColumnMapping.getTypes(columns),
                         keyColumns,
-                        runner.getBuildQuota().getMaxBroadcastBytes(),
+                        maxBroadcastBytes,
                         createsKeyFilter,
                         null),
                 rows -> buffered.rows().addRows(Batches.sliceColumns(rows, 0, columnCount)));
