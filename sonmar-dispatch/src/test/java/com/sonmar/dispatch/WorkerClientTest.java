@@ -13,9 +13,9 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
-import com.sonmar.rpc.RpcException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,8 @@ class WorkerClientTest {
     void fullSendQueueDoesNotFailAWorkerThatReplies() {
         client.getDirectory().recordReply(WORKER);
 
-        client.prepareRetry(WORKER, WorkerClient.Attempt.FIRST, RpcException.createSendQueueFull("too many unsent bytes"));
+        client.prepareRetry(
+                WORKER, WorkerClient.Attempt.FIRST, RpcException.createSendQueueFull("too many unsent bytes"));
         assertThat(client.getDirectory().isAvailable(WORKER)).isTrue();
 
         client.prepareRetry(WORKER, WorkerClient.Attempt.FIRST, FAILURE);

@@ -29,7 +29,9 @@ final class BuildQuota {
         long usedBytes = probe.branches().stream()
                 .filter(Pipeline::runsOnWorkers)
                 .mapToLong(branch -> branch.steps().stream()
-                        .mapToLong(step -> step instanceof Pipeline.JoinStep join ? join.build().getSizeInBytes() : 0)
+                        .mapToLong(step -> step instanceof Pipeline.JoinStep join
+                                ? join.build().getSizeInBytes()
+                                : 0)
                         .sum())
                 .max()
                 .orElse(0);

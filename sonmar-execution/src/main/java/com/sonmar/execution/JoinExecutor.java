@@ -97,7 +97,8 @@ final class JoinExecutor {
                                 .map(buildsLeft ? Comparison::left : Comparison::right)
                                 .toList()
                         : List.of(),
-                dropsUnmatchedProbeRows, Math.min(runner.getBuildQuota().getMaxBroadcastBytes(), BuildQuota.computeFragmentRoom(probe)));
+                dropsUnmatchedProbeRows,
+                Math.min(runner.getBuildQuota().getMaxBroadcastBytes(), BuildQuota.computeFragmentRoom(probe)));
         if (shuffled != null
                 || (!keys.isEmpty()
                         && !runner.getBuildQuota().tryReserve(buffered.rows().getSizeInBytes()))) {
@@ -152,7 +153,11 @@ final class JoinExecutor {
 
     /** Leaves a large build side on the workers, partitioned by {@code keys}. Otherwise it fills {@code buffered}, and returns null. */
     private @Nullable Shuffle evaluateBuildSide(
-            PipelineRelation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter, long maxBroadcastBytes) {
+            PipelineRelation side,
+            BufferedRelation buffered,
+            List<Expression> keys,
+            boolean allowsKeyFilter,
+            long maxBroadcastBytes) {
         RowLayout layout = buffered.layout();
         int columnCount = layout.getTypes().size();
         List<Expression> columns = new ArrayList<>(ColumnMapping.createReferences(layout.getTypes(), 0));
@@ -169,11 +174,7 @@ final class JoinExecutor {
                 branch -> new FragmentOutput.Rows(Plans.rewriteAll(
                         columns, column -> Expressions.substituteColumns(column, layout.getExpressions(branch)))),
                 new Partitioning(
-                        ColumnMapping.getTypes(columns),
-                        keyColumns,
-                        maxBroadcastBytes,
-                        createsKeyFilter,
-                        null),
+                        ColumnMapping.getTypes(columns), keyColumns, maxBroadcastBytes, createsKeyFilter, null),
                 rows -> buffered.rows().addRows(Batches.sliceColumns(rows, 0, columnCount)));
     }
 

@@ -258,8 +258,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     }
 
     private void reportFailure(Call<?> call, Delivery delivery, String reason) {
-        call.result.completeExceptionally(new RpcException(
-                delivery, describeFailure(call, reason), connectFailure));
+        call.result.completeExceptionally(new RpcException(delivery, describeFailure(call, reason), connectFailure));
     }
 
     private String describeFailure(Call<?> call, String reason) {

@@ -24,7 +24,8 @@ public final class RpcException extends SonmarException {
 
     /** Returns the failure of a request that its sender did not queue, because of the other requests to that node. */
     public static RpcException createSendQueueFull(String message) {
-        return new RpcException(Delivery.NOT_DELIVERED, message, new RejectedExecutionException("the send queue is full"));
+        return new RpcException(
+                Delivery.NOT_DELIVERED, message, new RejectedExecutionException("the send queue is full"));
     }
 
     /** Returns whether the node may only be busy: the reply is missing, or the sender's queue was full. */
