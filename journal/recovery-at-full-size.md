@@ -106,3 +106,8 @@ That is the probable cause. We did not find out why it outlasts the tail; the in
 
 The catch-up archived about 3.7M events and 1.1M changes a second in its 289 s, which is 1.6 times the ingest rate, or 2.1 by the other count. The two hosts lost 11 and 18% of their time.
 The generators counted 96,896 failures in all. Seven of the eight ended their checks: 266 answers, with the totals, and none wrong.
+
+## Fourth run: da3813f9
+
+Do [the failover of single workers](worker-failover.md), the keyed tail's resident index and [the trimming across epochs](bugs/frequent-seals-stop-trimming.md) remove the failures above?
+Does a catch-up end, and does an erasure commit beside 3M changes a second? The first two need groups of six workers whose memory the window nearly fills, and all need more ingest than one machine takes.
