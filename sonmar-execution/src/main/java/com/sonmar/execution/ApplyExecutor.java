@@ -3,7 +3,6 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
@@ -80,7 +79,7 @@ final class ApplyExecutor {
             }
         } catch (SonmarException error) {
             // Whether a data error counts depends on the input rows, which the general path reads.
-            if (!isDataError(error)) {
+            if (!error.getState().isDataError()) {
                 throw error;
             }
         }
@@ -95,7 +94,7 @@ final class ApplyExecutor {
                 return plans.bufferRows(plans.prepareQuery(
                         isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
             } catch (SonmarException error) {
-                if (!isDataError(error)) {
+                if (!error.getState().isDataError()) {
                     throw error;
                 }
                 failure.set(error);
@@ -228,12 +227,6 @@ final class ApplyExecutor {
                         new Expression.Coalesce(List.of(left, substitute)),
                         new Expression.Coalesce(List.of(right, substitute))),
                 Expressions.compare("=", new Expression.IsNull(left), new Expression.IsNull(right)));
-    }
-
-    /** Returns whether {@code error} is a function of the values, unlike a cancellation or the failure of a node. */
-    static boolean isDataError(SonmarException error) {
-        return error.getState() == SqlState.CARDINALITY_VIOLATION
-                || error.getState().getCode().startsWith("22");
     }
 
     private static PlanNode limitRows(PlanNode plan, long count) {

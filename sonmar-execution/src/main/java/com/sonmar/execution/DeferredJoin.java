@@ -177,7 +177,7 @@ final class DeferredJoin {
         try {
             return Optional.of(joinStates(states, runner));
         } catch (SonmarException e) {
-            if (ApplyExecutor.isDataError(e)) {
+            if (e.getState().isDataError()) {
                 return Optional.empty();
             }
             throw e;

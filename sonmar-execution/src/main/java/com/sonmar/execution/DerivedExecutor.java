@@ -230,7 +230,7 @@ record DerivedExecutor(ViewMirrors mirrors, SubplanRunner plans, AggregateExecut
             return Optional.empty();
         } catch (SonmarException e) {
             // A value too can be unsupported, such as the name of an encoding.
-            if (ApplyExecutor.isDataError(e)
+            if (e.getState().isDataError()
                     || e.getState() == SqlState.OUT_OF_MEMORY
                     || e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
                 return Optional.empty();

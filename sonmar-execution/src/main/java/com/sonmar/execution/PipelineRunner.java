@@ -189,7 +189,7 @@ final class PipelineRunner {
                     .map(view -> view.batches().readAll());
         } catch (SonmarException e) {
             // The scan for a view's first state may evaluate rows and hold groups that the ordinary plan does not.
-            if (ApplyExecutor.isDataError(e) || e.getState() == SqlState.OUT_OF_MEMORY) {
+            if (e.getState().isDataError() || e.getState() == SqlState.OUT_OF_MEMORY) {
                 return Optional.empty();
             }
             throw e;
@@ -341,7 +341,7 @@ final class PipelineRunner {
                     : OptionalDouble.of((counts.getFirst() + 1.0) / (counts.getLast() + 1));
         } catch (SonmarException e) {
             // The query itself may never evaluate the failing row.
-            if (ApplyExecutor.isDataError(e)) {
+            if (e.getState().isDataError()) {
                 return OptionalDouble.empty();
             }
             throw e;

@@ -1,6 +1,7 @@
 package com.sonmar.common.error;
 
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's SQLSTATE codes, under PostgreSQL's condition names. */
@@ -115,6 +116,9 @@ public enum SqlState {
     INTERNAL_ERROR("XX000"),
     DATA_CORRUPTED("XX001");
 
+    /** Besides class 22, a value can be unsupported, too large, or the text of a name or a pattern. */
+    private static final Set<String> DATA_ERROR_CLASSES = Set.of("0A", "21", "22", "3F", "42", "54");
+
     private final String code;
 
     SqlState(String code) {
@@ -123,6 +127,11 @@ public enum SqlState {
 
     public String getCode() {
         return code;
+    }
+
+    /** Returns whether an expression can raise this for a value, unlike a cancellation, a lack of resources or the failure of a node. */
+    public boolean isDataError() {
+        return DATA_ERROR_CLASSES.contains(code.substring(0, 2));
     }
 
     /** Returns an exception with this state and a {@link String#format} message. */

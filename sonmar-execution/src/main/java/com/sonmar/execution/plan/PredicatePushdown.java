@@ -101,8 +101,11 @@ public final class PredicatePushdown {
                 condition.add(conjunct);
             }
         }
+        boolean hidesRows = hidesReplacedRows(join);
         for (Expression conjunct : PredicateInference.factorDisjunctions(conjuncts)) {
-            if (!preservesRight && isMovable(conjunct, 0, leftCount)) {
+            if (hidesRows && FunctionResolver.canFail(conjunct)) {
+                above.add(conjunct);
+            } else if (!preservesRight && isMovable(conjunct, 0, leftCount)) {
                 left.add(conjunct);
             } else if (!preservesLeft && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
                 right.add(conjunct);
@@ -123,6 +126,12 @@ public final class PredicatePushdown {
                 pushConjuncts(join.right(), right),
                 Expressions.and(condition));
         return addFilter(pushed, above);
+    }
+
+    /** A join to given rows removes those that a transaction has deleted or replaced. No expression may fail on them. */
+    private static boolean hidesReplacedRows(PlanNode.Join join) {
+        return (join.joinType() == JoinType.ANTI || join.joinType() == JoinType.SEMI)
+                && Plans.containsNode(join.right(), PlanNode.Evaluated.class::isInstance);
     }
 
     /** Stops extending a side with NULLs if {@code filter} drops those rows anyway. */

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
@@ -21,6 +22,9 @@ public final class TemporarySchemaCleaner implements AutoCloseable {
 
     /** A gateway that is only cut off from the metadata nodes keeps its sessions, so it gets this long to return. */
     private static final Duration ABSENCE_TIMEOUT = Duration.ofMinutes(10);
+
+    /** It takes turns with every session that creates a table, so one schema at a time would fall behind them. */
+    private static final int MAX_SCHEMAS_PER_COMMIT = 64;
 
     private final SessionServices services;
     private final Membership membership;
@@ -55,6 +59,12 @@ public final class TemporarySchemaCleaner implements AutoCloseable {
                 .toList();
     }
 
+    static List<String> createDropStatements(Iterable<String> names) {
+        return Streams.stream(Iterables.partition(names, MAX_SCHEMAS_PER_COMMIT))
+                .map(batch -> "DROP SCHEMA IF EXISTS " + String.join(", ", batch) + " CASCADE")
+                .toList();
+    }
+
     private void dropSchemasUntilInterrupted() {
         Set<String> pendingNames = new HashSet<>();
         Map<String, Long> absenceStartNanos = new HashMap<>();
@@ -68,11 +78,9 @@ public final class TemporarySchemaCleaner implements AutoCloseable {
                             .toList();
                     pendingNames.retainAll(names);
                     // An orphan is not pending, since its gateway may return before the next attempt.
-                    for (String name : Iterables.concat(
-                            pendingNames,
-                            findOrphans(names, listLivePrefixes(), absenceStartNanos, System.nanoTime()))) {
-                        GatewaySession.executeAsAdmin(services, "DROP SCHEMA IF EXISTS " + name + " CASCADE");
-                    }
+                    List<String> orphans = findOrphans(names, listLivePrefixes(), absenceStartNanos, System.nanoTime());
+                    createDropStatements(Iterables.concat(pendingNames, orphans))
+                            .forEach(sql -> GatewaySession.executeAsAdmin(services, sql));
                     pendingNames.clear();
                 } catch (RuntimeException e) {
                     LOGGER.warn("Cannot drop a temporary schema: {}", e.toString());

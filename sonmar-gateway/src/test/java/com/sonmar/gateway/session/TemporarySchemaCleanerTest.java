@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TemporarySchemaCleanerTest {
@@ -28,5 +29,15 @@ class TemporarySchemaCleanerTest {
                         .toList(),
                 absenceStartNanos,
                 Duration.ofMinutes(minute).toNanos());
+    }
+
+    @Test
+    void dropsManySchemasInOneStatement() {
+        List<String> names =
+                IntStream.range(0, 66).mapToObj(index -> "s" + index).toList();
+
+        assertThat(TemporarySchemaCleaner.createDropStatements(names))
+                .hasSize(2)
+                .endsWith("DROP SCHEMA IF EXISTS s64, s65 CASCADE");
     }
 }

@@ -43,7 +43,7 @@ public enum CacheOutcome {
             return MEMORY_IN_USE;
         }
         SqlState state = failure.getState();
-        if (state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22")) {
+        if (state.isDataError()) {
             return EVALUATION_ERROR;
         }
         return state == SqlState.OUT_OF_MEMORY ? STATE_TOO_LARGE : FAILED;

@@ -85,17 +85,9 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         return replaceFirstLeaf(plan, createLeaf(scan, rows));
     }
 
-    /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
+    /** Returns the plan with a scan that omits {@code keys}. */
     PlanNode excludeKeys(Collection<RowKey> keys) {
-        List<Expression> columns = Plans.getColumns(scan);
-        PlanNode joined = joinKeys(JoinType.LEFT, scan, createKeyLeaf(scan.table(), keys));
-        Expression isKept = new Expression.IsNull(Plans.getColumns(joined).get(columns.size()));
-        // The guard keeps the plan's predicates above the join.
-        List<Expression> guarded = Plans.rewriteAll(
-                columns,
-                column -> new Expression.Case(
-                        List.of(isKept), List.of(column), new Expression.Constant(Value.ofNull(column.type()))));
-        return replaceFirstLeaf(plan, new PlanNode.Project(new PlanNode.Filter(joined, isKept), guarded));
+        return replaceFirstLeaf(plan, omitKeys(scan, createKeyLeaf(scan.table(), keys)));
     }
 
     /** Returns the one key that the scan's filter selects, if any, so that a batch of point updates takes linear time. */
@@ -154,7 +146,7 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
 
     /** Returns the output of {@code scan} without the rows whose primary keys {@code keys} outputs. */
     static PlanNode omitKeys(PlanNode.Scan scan, PlanNode keys) {
-        return new PlanNode.Project(joinKeys(JoinType.ANTI, addKeyColumns(scan), keys), Plans.getColumns(scan));
+        return new PlanNode.Project(joinKeys(addKeyColumns(scan), keys), Plans.getColumns(scan));
     }
 
     /** Returns a scan of the columns of {@code scan}, and then of the others of the primary key. */
@@ -193,8 +185,8 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         return GivenRows.createLeaf(new Batch(keyVectors, keys.size()), keyTypes, new long[keys.size()]);
     }
 
-    /** Joins {@code left}, which reads the primary key, with {@code keys}. */
-    private static PlanNode joinKeys(JoinType joinType, PlanNode.Scan left, PlanNode keys) {
+    /** Returns the anti join of {@code left}, which reads the primary key, with {@code keys}. */
+    private static PlanNode joinKeys(PlanNode.Scan left, PlanNode keys) {
         List<Integer> primaryKey = left.table().primaryKey();
         List<Expression> columns = Plans.getColumns(left);
         List<Expression> equalities = new ArrayList<>();
@@ -203,7 +195,7 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
             equalities.add(Expressions.compare(
                     "=", column, new Expression.ColumnReference(columns.size() + index, column.type())));
         }
-        return new PlanNode.Join(joinType, left, keys, Expressions.and(equalities));
+        return new PlanNode.Join(JoinType.ANTI, left, keys, Expressions.and(equalities));
     }
 
     static PlanNode replaceFirstLeaf(PlanNode node, PlanNode replacement) {

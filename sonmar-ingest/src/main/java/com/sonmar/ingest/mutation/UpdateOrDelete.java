@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -20,9 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** UPDATE or DELETE of a keyed table, whose plan finds the rows. */
@@ -49,9 +46,9 @@ final class UpdateOrDelete implements KeyedStatement {
         candidateKeys = selectedKey == null ? null : Set.of(selectedKey);
         Set<RowKey> hiddenKeys = RowKey.intersectKeys(buffered.getKeys(), candidateKeys);
         if (hiddenKeys.isEmpty()) {
-            runSource(cut, source, null, output);
+            runSource(cut, source, output);
         } else if (selectedKey == null) {
-            runOverStoredRows(cut, hiddenKeys, output);
+            runSource(cut, target.excludeKeys(hiddenKeys), output);
         }
         for (List<RowKey> keys : Iterables.partition(hiddenKeys, StoredRowReader.MAX_KEYS_PER_READ)) {
             evaluateKeys(cut, keys, buffered::findRow, output);
@@ -102,30 +99,11 @@ final class UpdateOrDelete implements KeyedStatement {
                     .map(row -> RowKey.of(table, row.batch(), row.row()))
                     .toList();
             ReplayPlanner planner = new ReplayPlanner(table, keys, rows, cut.getEvaluationContext());
-            runSource(cut, planner.planChanges(source), null, output);
+            runSource(cut, planner.planChanges(source), output);
         }
     }
 
-    /** The plan prunes files but also evaluates the hidden rows. Only if it fails on a value does a slower one omit them. */
-    private void runOverStoredRows(CutEvaluator cut, Set<RowKey> hiddenKeys, Consumer<InputRows> output) {
-        AtomicBoolean hasOutput = new AtomicBoolean();
-        try {
-            runSource(cut, source, key -> !hiddenKeys.contains(key), rows -> {
-                if (rows.rows().rowCount() > 0) {
-                    hasOutput.set(true);
-                    output.accept(rows);
-                }
-            });
-        } catch (SonmarException e) {
-            if (hasOutput.get() || !e.getState().getCode().startsWith("2")) {
-                throw e;
-            }
-            runSource(cut, target.excludeKeys(hiddenKeys), null, output);
-        }
-    }
-
-    private void runSource(
-            CutEvaluator cut, PlanNode plan, @Nullable Predicate<RowKey> keyFilter, Consumer<InputRows> output) {
+    private void runSource(CutEvaluator cut, PlanNode plan, Consumer<InputRows> output) {
         // With FROM or USING, a join can match a row several times. As in PostgreSQL, one match applies.
         boolean mayRepeatKeys = Plans.containsNode(
                 source,
@@ -136,12 +114,8 @@ final class UpdateOrDelete implements KeyedStatement {
         WriteMemoryPool.Reservation keyMemory = memory.createChild();
         cut.runPlan(plan, batch -> {
             Batch all = deletes ? expandKeys(table, batch) : batch;
-            Batch rows = keyFilter == null && !mayRepeatKeys
-                    ? all
-                    : RowReference.filterRows(all, row -> {
-                        RowKey key = RowKey.of(table, all, row);
-                        return (keyFilter == null || keyFilter.test(key)) && (!mayRepeatKeys || seenKeys.add(key));
-                    });
+            Batch rows =
+                    mayRepeatKeys ? RowReference.filterRows(all, row -> seenKeys.add(RowKey.of(table, all, row))) : all;
             keyMemory.reserve(mayRepeatKeys ? RowKey.estimateBytes(table, rows) : 0);
             output.accept(toChanges(rows));
         });
