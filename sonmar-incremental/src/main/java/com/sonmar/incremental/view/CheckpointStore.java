@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.zone.ZoneRulesProvider;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,7 +51,7 @@ public final class CheckpointStore {
 
     private volatile boolean hasListedObjects;
 
-    private volatile @Nullable String markerLocation;
+    private final Set<String> ownMarkerLocations = ConcurrentHashMap.newKeySet();
 
     /**
      * @param template an encoded {@link PanelTemplate}, which only the view's owners decode
@@ -124,8 +126,11 @@ public final class CheckpointStore {
         mayHaveObjects = true;
         List<ObjectName> objects = listObjects();
         hasListedObjects = true;
+        // A process restores again when its group changes.
         long failedMillis = findLatestMillis(objects.stream()
-                .filter(object -> object.workerName.equals(workerName + MARKER_SUFFIX) && !isExpired(object)));
+                .filter(object -> object.workerName.equals(workerName + MARKER_SUFFIX)
+                        && !isExpired(object)
+                        && !ownMarkerLocations.contains(object.location)));
         if (failedMillis > 0) {
             LOGGER.warn(
                     "The views that were saved until {} are not restored, because their restore did not finish",
@@ -138,8 +143,8 @@ public final class CheckpointStore {
                 .toList();
         if (!readable.isEmpty()) {
             String location = rootLocation + findLatestMillis(readable.stream()) + "-" + workerName + MARKER_SUFFIX;
+            ownMarkerLocations.add(location);
             store.write(location, new byte[0]);
-            markerLocation = location;
         }
         return TaskGroup.mapConcurrently(
                 readable, MAX_CONCURRENT_READ_COUNT, object -> mapper.apply(readObject(object.location)));
@@ -147,9 +152,7 @@ public final class CheckpointStore {
 
     /** Declares that the process has survived all work on the objects of {@link #readViews}. */
     void finishRestore() {
-        if (markerLocation instanceof String location) {
-            store.delete(location);
-        }
+        ownMarkerLocations.forEach(store::delete);
     }
 
     private static long findLatestMillis(Stream<ObjectName> objects) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.incremental.FragmentCache;
 import com.sonmar.incremental.LocalWorker;
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -116,6 +117,41 @@ class ViewRecoveryTest {
                     Futures.sleep(Duration.ofSeconds(11));
                     return true;
                 });
+        assertThat(checkRefresh(restarted, NOW + 5 * SECOND, Effort.LOAD_ROWS).getOutcome())
+                .isEqualTo(CacheOutcome.REFRESHED);
+    }
+
+    @Test
+    void restoreOmitsTheShardsThatAreNoLongerOwned() {
+        FragmentCache cache = restarted.getCache();
+        cache.restoreViews(enableRecovery(restarted, "log"), shards, _ -> {
+            cache.setOwnedShards(Set.of(0));
+            return true;
+        });
+        long tableId = tables.getCut("orders").getDefinition().id();
+        assertThat(shards)
+                .filteredOn(shard -> cache.findRequiredTailStart(tableId, shard) != Long.MAX_VALUE)
+                .containsExactly(0);
+    }
+
+    @Test
+    void restoreCancelsThePreviousOne() {
+        ViewRecovery recovery = enableRecovery(restarted, "log");
+        CompletableFuture<Boolean> readStart = new CompletableFuture<>();
+        CompletableFuture<Boolean> readEnd = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> restarted.getCache().restoreViews(recovery, shards, _ -> {
+            readStart.complete(true);
+            try {
+                return Futures.getResult(readEnd);
+            } finally {
+                readEnd.complete(true);
+            }
+        }));
+        Futures.getResult(readStart);
+
+        restarted.getCache().restoreViews(recovery, shards, _ -> true);
+
+        await().until(readEnd::isDone);
         assertThat(checkRefresh(restarted, NOW + 5 * SECOND, Effort.LOAD_ROWS).getOutcome())
                 .isEqualTo(CacheOutcome.REFRESHED);
     }
