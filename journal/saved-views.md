@@ -77,4 +77,4 @@ No run was at 1M changes/s, had a group of several workers, or restarted the oth
 - The compilers take a quarter of the workers' time on 9 cores, and 7% in a cold start on 32.
 - Every refresh waits until the tail since the oldest state's snapshot has been decoded, by code that is not yet compiled. Much of that tail precedes every state, and an append-only table would not need that part.
 - Panels with new literals need the whole window. At 2,400 queries/s they hold 1,024 connections after about 15 s, by arithmetic, and the restored panels then wait behind them.
-- A takeover after the loss of a worker in each group restores no saved view while other workers are warm.
+- A takeover after the loss of a worker in each group restores no saved view while other workers are warm, [by choice](worker-failover.md).

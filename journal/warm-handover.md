@@ -32,7 +32,7 @@ not their running loads, so workers that start together do not wait for each oth
 
 ## What remains a timer
 
-A group that has become warm takes its views back over 20 s. That decides no readiness. It spreads the first steps from checkpoints, and lets a new JVM compile under a low load,
+A group that has become warm takes its views back over 20 s. That decided no readiness; [it now applies to one worker, whose `/health` waits for it](worker-failover.md). It spreads the first steps from checkpoints, and lets a new JVM compile under a low load,
 which [mattered at scale](scale.md). The 20 s were not tuned.
 
 ## Paused workers

@@ -14,3 +14,7 @@ The developer, which is a model, had recorded the first trigger [from the code](
   a column or a small table's snapshot whose preload the outage interrupts.
 - **Open:** A window whose bound jumps by more than 90 s may reach rows that no worker holds. With literal bounds, nothing announces the jump.
   `windowJumpsToOtherFiles` is expected to fail.
+  Those rows exist only in the object store, so only a worker that held the whole table could answer.
+- **Open:** A worker that starts during the outage stays unhealthy until it ends, if its peers hold rows; they serve its shards meanwhile. To copy their rows it would need the table's snapshot,
+  and for a keyed table the index of the archived keys, which peers do not send. That was read from the code, and not built. Passing `/health` without the rows was rejected: a rolling restart would
+  then stop their last holder. `restartedWorkerWarmsUpFromItsPeer` is expected to fail.
