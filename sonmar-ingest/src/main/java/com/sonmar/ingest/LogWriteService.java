@@ -45,7 +45,10 @@ public final class LogWriteService implements WriteService {
 
     public LogWriteService(
             LogClient log, CutResolver cuts, QueryRunner queries, @Nullable ArchiveEraser eraser, Settings settings) {
-        transactions = new TransactionFactory(new EvaluationServices(log, cuts, queries, encoders), eraser, settings);
+        transactions = new TransactionFactory(
+                new EvaluationServices(log, cuts, queries, encoders, eraser == null ? null : eraser.archive()),
+                eraser,
+                settings);
         memory = new WriteMemoryPool(settings);
         admission = new WriteAdmission(settings, System::nanoTime);
     }

@@ -139,7 +139,8 @@ public final class BufferedChanges implements TableChanges {
 
     @Override
     public boolean needsReplay(Catalog catalog) {
-        return !readVersions.stream().allMatch(version -> version.hasSameArchive(catalog, rows.getTable()));
+        return !readVersions.stream()
+                .allMatch(version -> version.hasSameArchive(catalog, rows.getTable(), services.archive()));
     }
 
     @Override

@@ -129,7 +129,9 @@ public final class ErasingWrite implements BufferedWrite {
 
     /** Returns whether a commit outside the log may have removed one of the stored rows up to {@code later}. */
     boolean needsCheck(PinnedCut later) {
-        return storedRows.getRowCount() > 0 && !checkedVersion.hasSameArchive(later.getCatalog(), getTable());
+        return storedRows.getRowCount() > 0
+                && !checkedVersion.hasSameArchive(
+                        later.getCatalog(), getTable(), cut.getServices().archive());
     }
 
     void markChecked(PinnedCut later) {

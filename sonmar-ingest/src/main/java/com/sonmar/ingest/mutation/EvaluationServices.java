@@ -1,5 +1,6 @@
 package com.sonmar.ingest.mutation;
 
+import com.sonmar.archive.Archive;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
@@ -8,9 +9,15 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.log.LogClient;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** What the evaluation of a write needs of its gateway. */
-public record EvaluationServices(LogClient log, CutResolver cuts, QueryRunner queries, Executor encoders) {
+public record EvaluationServices(
+        LogClient log,
+        CutResolver cuts,
+        QueryRunner queries,
+        Executor encoders,
+        @Nullable Archive archive) {
     public PartBuilder createPartBuilder(TableDefinition table, WriteMemoryPool.Reservation memory) {
         return createPartBuilder(table, ThreadLocalRandom.current().nextLong(), memory);
     }

@@ -160,7 +160,9 @@ public final class StatementCombiner {
 
         @Override
         public boolean needsReplay(Catalog catalog) {
-            return readVersion == null || !readVersion.hasSameArchive(catalog, target.table());
+            return readVersion == null
+                    || !readVersion.hasSameArchive(
+                            catalog, target.table(), first.cut().getServices().archive());
         }
 
         @Override

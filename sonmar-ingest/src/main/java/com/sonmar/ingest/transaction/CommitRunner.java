@@ -42,6 +42,14 @@ final class CommitRunner {
     private static final Duration CATALOG_RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration RESERVATION_MARGIN = Duration.ofMillis(50);
 
+    /** The longest time for which a commit delays another one that has had no slow replay. */
+    private static final Duration KEY_LOCK_TIMEOUT = Duration.ofMillis(250);
+
+    /** The limits of a lock of {@link WriteContext#slowReplayLocks}, as multiples of the commit's own last replay. */
+    private static final int HELD_REPLAY_COUNT = 4;
+
+    private static final int AWAITED_REPLAY_COUNT = 32;
+
     private final WriteContext context;
     private final List<? extends TableChanges> tables;
     private final CommitTerms terms;
@@ -53,6 +61,8 @@ final class CommitRunner {
     private final List<StagedPart> stagedEntries = new ArrayList<>();
     private Catalog catalog;
     private @Nullable KeyReservation reservation;
+    private Duration lastReplayTime = Duration.ZERO;
+    private KeyLocks.@Nullable Lock slowReplayLock;
 
     /** Ends a catalog change whose latest catalog makes a replay necessary. */
     private static final class ReplayRequiredException extends RuntimeException {
@@ -74,11 +84,34 @@ final class CommitRunner {
 
     /** Returns the recorded outcomes of the known idempotency keys, or an empty map if the transaction has committed now. */
     Map<String, byte[]> runCommit() {
-        List<TableKeys> readKeys =
-                createKeyConditions().stream().map(CommitCondition::keys).toList();
-        return readKeys.isEmpty()
-                ? sendUntilAccepted()
-                : context.keyLocks().runLocked(readKeys, this::sendUntilAccepted);
+        List<TableKeys> readKeys = listReadKeys();
+        try (var _ = readKeys.isEmpty()
+                ? null
+                : context.keyLocks().acquireLock(readKeys, context.conflictTimeout(), KEY_LOCK_TIMEOUT)) {
+            return sendUntilAccepted();
+        } finally {
+            if (slowReplayLock != null) {
+                slowReplayLock.close();
+            }
+        }
+    }
+
+    private List<TableKeys> listReadKeys() {
+        return createKeyConditions().stream().map(CommitCondition::keys).toList();
+    }
+
+    /** Lets the commits of a key take turns if their replays outlast a reservation. Returns the nanoseconds that it has waited. */
+    private long awaitSlowReplays() {
+        if (slowReplayLock != null || lastReplayTime.compareTo(KEY_LOCK_TIMEOUT) <= 0) {
+            return 0;
+        }
+        long startNanos = System.nanoTime();
+        slowReplayLock = context.slowReplayLocks()
+                .acquireLock(
+                        listReadKeys(),
+                        lastReplayTime.multipliedBy(AWAITED_REPLAY_COUNT),
+                        lastReplayTime.multipliedBy(HELD_REPLAY_COUNT));
+        return System.nanoTime() - startNanos;
     }
 
     private Map<String, byte[]> sendUntilAccepted() {
@@ -99,6 +132,7 @@ final class CommitRunner {
                     if (round > 1 && System.nanoTime() - deadlineNanos > 0) {
                         throw createTimeoutError(refused);
                     }
+                    deadlineNanos += awaitSlowReplays();
                     handleRefusal(refused, round);
                 }
             }
@@ -123,12 +157,11 @@ final class CommitRunner {
             case CONFLICT -> {
                 long startNanos = System.nanoTime();
                 refreshTables(true);
+                lastReplayTime = Duration.ofNanos(System.nanoTime() - startNanos);
                 // The reservation must outlast a repetition of this work.
                 reservation = new KeyReservation(
                         ownerId,
-                        RESERVATION_MARGIN
-                                .plusNanos(2 * (System.nanoTime() - startNanos))
-                                .multipliedBy(round));
+                        RESERVATION_MARGIN.plus(lastReplayTime.multipliedBy(2)).multipliedBy(round));
             }
             case STALE_CATALOG -> {
                 long staleVersion = catalog.getContentVersion();

@@ -34,6 +34,7 @@ public final class TransactionFactory {
                 services,
                 new GroupCommitter(services.log()),
                 new KeyLocks(),
+                new KeyLocks(),
                 WriteMemoryPool.createForReplays(settings),
                 settings.get(IngestSettings.CONFLICT_TIMEOUT),
                 eraser);

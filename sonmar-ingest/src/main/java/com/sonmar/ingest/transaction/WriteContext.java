@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * What the transactions of one gateway share.
  *
  * @param replayMemory is apart from the memory of the buffered writes, whose holders may be waiting for {@code keyLocks}
+ * @param slowReplayLocks orders only the commits whose replays outlast a lock of {@code keyLocks}
  */
 record WriteContext(
         EvaluationServices services,
         GroupCommitter groupCommitter,
         KeyLocks keyLocks,
+        KeyLocks slowReplayLocks,
         WriteMemoryPool replayMemory,
         Duration conflictTimeout,
         @Nullable ArchiveEraser eraser) {

@@ -15,6 +15,7 @@ import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,21 @@ class ConflictReplayTest extends WriteFixture {
                         .sum())
                 .as("unchanged keys are not written twice")
                 .isLessThan(2L * rowCount + 12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2000})
+    void aStalledCommitBlocksNoOtherWriteOfItsGateway(int otherId) {
+        gateway.execute(createLoad(COUNTERS, 2001), NO_KEY);
+        runBeforeNextCommit(() -> assertThat(CompletableFuture.supplyAsync(
+                        () -> executeWrite(gateway, createIncrement(createEquality(ID, otherId)), NO_KEY),
+                        Thread::startVirtualThread))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(1L));
+
+        gateway.execute(createIncrement(Expressions.compare("<", ID, createConstant(1000))), NO_KEY);
+
+        assertThat(readCounters()).containsEntry((long) otherId, otherId == 0 ? 2L : 1L);
     }
 
     @Test

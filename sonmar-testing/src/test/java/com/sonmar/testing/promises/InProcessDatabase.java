@@ -32,6 +32,8 @@ import java.util.function.UnaryOperator;
 
 /** Every role in this JVM, with the clients that a test needs to play one more gateway or worker. */
 final class InProcessDatabase implements AutoCloseable {
+    private static final List<String> WORKER_NAMES = List.of("worker-1", "worker-2");
+
     final NodeContext node;
     final RemoteLogClient log;
     final Archive archive;
@@ -52,8 +54,7 @@ final class InProcessDatabase implements AutoCloseable {
         for (int index = 1; index <= 3; index++) {
             cluster.startNode("log-" + index, Role.LOG, LogNode::start);
         }
-        cluster.startNode("worker-1", Role.WORKER, endpoints, WorkerNode::start);
-        cluster.startNode("worker-2", Role.WORKER, endpoints, WorkerNode::start);
+        startWorkers();
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
         Node gateway = cluster.startNode("gateway", Role.GATEWAY, endpoints, GatewayNode::start);
         await().atMost(Duration.ofMinutes(1)).until(gateway::isReady);
@@ -87,9 +88,17 @@ final class InProcessDatabase implements AutoCloseable {
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
     }
 
+    void startWorkers() {
+        WORKER_NAMES.forEach(name -> cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start));
+    }
+
+    void stopWorkers() {
+        WORKER_NAMES.forEach(cluster::stopNode);
+    }
+
     /** Empties the workers' tails and caches. */
     void restartWorkers() {
-        for (String name : List.of("worker-1", "worker-2")) {
+        for (String name : WORKER_NAMES) {
             cluster.stopNode(name);
             cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start);
         }

@@ -25,6 +25,24 @@ class SchemaCommitTest extends TwoSessionFixture {
             INSERT INTO source SELECT * FROM old_source;
             DROP TABLE old_source""";
 
+    /** Only a worker can read a row. */
+    @Test
+    void commitReadsNoRowAfterARoundAndUnrelatedDdl() throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 0)");
+        first.execute("BEGIN; UPDATE target SET n = n + 1 WHERE id = 1");
+        second.execute("INSERT INTO target VALUES (2, 0); CALL sonmar.tier('target')");
+        second.execute("CREATE TABLE first_copy (n int)");
+
+        database.stopWorkers();
+        try {
+            first.execute("COMMIT");
+        } finally {
+            database.startWorkers();
+        }
+
+        assertRows("target", "1:1 2:0");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"TRUNCATE source", "DROP TABLE source", "ALTER TABLE source DROP COLUMN n"})
     void storesWritesBeforeTheirSourceIsDestroyed(String definition) throws SQLException {
