@@ -91,8 +91,10 @@ public final class GatewayNode implements RoleService {
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
         MaintenanceClient maintenance = new MaintenanceClient(context.rpcClient(), metadata);
         ArchiveEraser eraser = ArchiveEraser.create(metadata, archive, maintenance);
-        writeService =
-                new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), eraser, settings);
+        OffloadingLogClient wholeLog =
+                new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo()));
+        writeService = new LogWriteService(
+                wholeLog, coordinator.getCutResolver(), coordinator.getQueryRunner(), eraser, settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
@@ -131,10 +133,7 @@ public final class GatewayNode implements RoleService {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
-                new TableChangeDetector(
-                        coordinator.getCutResolver(),
-                        new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
-                        archive),
+                new TableChangeDetector(coordinator.getCutResolver(), wholeLog, archive),
                 maintenance,
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,

@@ -78,6 +78,9 @@ public interface WriteTransaction extends AutoCloseable {
     /** Makes the commit fail other transactions' conditions on {@code keys}, as if it had written them. */
     void addWrittenKeys(TableKeys keys);
 
+    /** Makes others' changes of a keyed table since {@code truncatePositions}, which the caller has pinned, override the transaction's rows. */
+    void keepLaterWrites(long tableId, List<Long> truncatePositions);
+
     /**
      * Makes the commit apply catalog edits. {@code createEdits} derives at least one from the latest catalog, or throws; it may be
      * called again.

@@ -61,9 +61,7 @@ final class CopyGuard {
         }
         writes.addCatalogCheck(this::checkCatalog);
         Set<Long> sourceIds = catalogsBySourceId.keySet();
-        targetsById.values().stream()
-                .filter(table -> !table.isKeyed())
-                .forEach(table -> writes.addWrittenKeys(createCopyKeys(table.id(), sourceIds)));
+        targetsById.values().forEach(table -> writes.addWrittenKeys(createCopyKeys(table.id(), sourceIds)));
     }
 
     void clear() {

@@ -186,15 +186,21 @@ public final class PendingSchemaChanges {
         return changedTables.stream().map(TableRead::getTableId).toList();
     }
 
-    /** A transaction has at most one, since it has one position among the concurrent writes. */
+    /**
+     * A transaction uses at most one, since it has one position among the concurrent writes: the first with an append-only table, or else
+     * the first. Each write to a table with a version column reads its keys, so that table gets none.
+     */
     private @Nullable TruncateBoundary createBoundary(List<TableRead> truncatedTables) {
         Set<Long> changedIds = mapFirstChanges(steps).keySet();
         List<TableRead> tables = truncatedTables.stream()
-                .filter(table -> !table.entry().definition().isKeyed()
+                .filter(table -> !table.entry().definition().isVersioned()
                         && !changedIds.contains(table.getTableId())
                         && !removalGuard.hasRead(table.getTableId()))
                 .toList();
-        if (tables.isEmpty() || findBoundary().isPresent()) {
+        if (tables.isEmpty()
+                || findBoundary()
+                        .filter(earlier -> hasAppendOnlyTable(earlier.tables()) || !hasAppendOnlyTable(tables))
+                        .isPresent()) {
             return null;
         }
         store.checkRoomForDdl(List.of(CatalogEdit.NONE));
@@ -203,8 +209,15 @@ public final class PendingSchemaChanges {
         return new TruncateBoundary(tables, contentVersion);
     }
 
+    private static boolean hasAppendOnlyTable(List<TableRead> tables) {
+        return tables.stream().anyMatch(table -> !table.entry().definition().isKeyed());
+    }
+
     private Optional<TruncateBoundary> findBoundary() {
-        return steps.stream().map(Step::boundary).filter(Objects::nonNull).findFirst();
+        return steps.reversed().stream()
+                .map(Step::boundary)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     /** Returns, by ID, each committed table that one of {@code steps} edits, at the first such step. */
@@ -266,7 +279,7 @@ public final class PendingSchemaChanges {
     public void attachToCommit(WriteTransaction writes) {
         copyGuard.attachToCommit(writes);
         if (!steps.isEmpty()) {
-            findBoundary().ifPresent(this::pinBoundary);
+            findBoundary().ifPresent(boundary -> pinBoundary(boundary, writes));
             writes.setSchemaChange(this::createEdits);
             writes.setConditions(this::createConditions);
         } else if (removalGuard.hasRequiredTables()) {
@@ -286,9 +299,13 @@ public final class PendingSchemaChanges {
     }
 
     /** An idle transaction holds no pin. If the boundary has expired meanwhile, its tables must be unchanged instead. */
-    private void pinBoundary(TruncateBoundary boundary) {
+    private void pinBoundary(TruncateBoundary boundary, WriteTransaction writes) {
         try {
             pinnedBoundary = new RemovalGuard.PinnedBoundary(boundary, cuts.resolveRetainedCut(boundary.getCut()));
+            boundary.tables().stream()
+                    .filter(table -> table.entry().definition().isKeyed())
+                    .forEach(table -> writes.keepLaterWrites(
+                            table.getTableId(), table.cut().positions()));
         } catch (SonmarException e) {
             if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                 throw e;

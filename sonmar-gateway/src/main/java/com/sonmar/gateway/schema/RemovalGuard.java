@@ -10,6 +10,7 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
@@ -129,7 +130,15 @@ final class RemovalGuard {
                 }
             }
             for (TableRead table : boundary.tables()) {
-                conditions.add(requireNoCopy(table, changedIds, fresh));
+                List<Long> positions = table.cut().positions();
+                conditions.add(requireCondition(
+                        table,
+                        new CommitCondition(CopyGuard.createCopyKeys(table.getTableId(), changedIds), positions),
+                        fresh));
+                if (table.entry().definition().isKeyed()) {
+                    conditions.add(requireCondition(
+                            table, LaterWrites.requireNoReadMarker(table.getTableId(), positions), fresh));
+                }
             }
             for (long tableId : Sets.union(Sets.union(incompatibleIds, keyedIds), readsByTableId.keySet())) {
                 if (!boundary.hasTable(tableId)) {
@@ -158,11 +167,8 @@ final class RemovalGuard {
         return conditions;
     }
 
-    /** Returns the condition that no load of {@code table} since its cut has read one of {@code changedIds}, or throws if one has. */
-    private CommitCondition requireNoCopy(TableRead table, Set<Long> changedIds, PinnedCut fresh) {
-        CommitCondition condition = new CommitCondition(
-                CopyGuard.createCopyKeys(table.getTableId(), changedIds),
-                table.cut().positions());
+    /** Returns {@code condition}, which limits what the writes to {@code table} since its cut have read, or throws if it fails. */
+    private CommitCondition requireCondition(TableRead table, CommitCondition condition, PinnedCut fresh) {
         if (detector.hasConflict(condition, fresh)) {
             throw createConflictError(table);
         }

@@ -80,8 +80,15 @@ public final class BufferedChanges implements TableChanges {
         return rows.getTable().id();
     }
 
-    /** Returns these changes, and those of the table's {@link DeletedKeys} if it has a version column. */
-    public List<TableChanges> listTableChanges() {
+    /**
+     * Returns these changes, and those of the table's {@link DeletedKeys} if it has a version column.
+     *
+     * @param truncatePositions if not null, the cut of a TRUNCATE that keeps the table's {@link LaterWrites}
+     */
+    public List<TableChanges> listTableChanges(@Nullable List<Long> truncatePositions) {
+        if (truncatePositions != null && !parts.isEmpty()) {
+            return List.of(this, new LaterWrites(services, rows, truncatePositions, memory));
+        }
         return rows.getTable().isVersioned()
                 ? List.of(this, new DeletedKeyChanges(services, this, memory))
                 : List.of(this);

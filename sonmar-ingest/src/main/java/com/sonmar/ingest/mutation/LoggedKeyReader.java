@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Reads the primary keys that commits between two cuts have written. */
@@ -25,6 +26,11 @@ record LoggedKeyReader(LogClient log, TableDefinition table) {
 
     /** Passes batches of the primary key's columns to {@code consumer}. Throws SQLSTATE 72000 if the log is trimmed. */
     void readKeys(List<Long> startPositions, List<Long> endPositions, Consumer<Batch> consumer) {
+        readPayloads(startPositions, endPositions, (_, payload) -> consumer.accept(decodeKeys(table, payload)));
+    }
+
+    /** Like {@link #readKeys}, for the shard and the payload of each entry. Those of a shard keep their order. */
+    void readPayloads(List<Long> startPositions, List<Long> endPositions, BiConsumer<Integer, byte[]> consumer) {
         Deque<ShardRead> reads = new ArrayDeque<>();
         for (int shard = 0; shard < endPositions.size(); shard++) {
             if (startPositions.get(shard) < endPositions.get(shard)) {
@@ -39,7 +45,7 @@ record LoggedKeyReader(LogClient log, TableDefinition table) {
             }
             for (DataEntry entry : result.entries()) {
                 if (entry.position() < endPosition) {
-                    consumer.accept(decodeKeys(table, entry.payload()));
+                    consumer.accept(read.shard(), entry.payload());
                 }
             }
         }

@@ -220,6 +220,11 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public void keepLaterWrites(long tableId, List<Long> truncatePositions) {
+        terms.truncatePositionsByTableId.put(tableId, truncatePositions);
+    }
+
+    @Override
     public void setSchemaChange(Function<Catalog, List<CatalogEdit>> createEdits) {
         terms.editSource = createEdits;
         history.markSchemaChange();

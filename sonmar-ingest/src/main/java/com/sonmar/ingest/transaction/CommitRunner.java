@@ -10,6 +10,7 @@ import com.sonmar.ingest.append.CommitRequests;
 import com.sonmar.ingest.append.GroupCommitter;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartStager;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.ingest.mutation.TableChanges;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitCondition;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,13 +217,15 @@ final class CommitRunner {
             return new CommitResult.Committed(List.of());
         }
         stageNewParts(parts);
-        conditions.addAll(terms.createConditions());
+        List<CommitCondition> otherConditions = terms.createConditions();
         if (!terms.changesCatalog()) {
-            return CommitRequests.sendRequest(context.getLog(), createRequest(parts, conditions, contentVersion));
+            return CommitRequests.sendRequest(
+                    context.getLog(), createRequest(parts, conditions, otherConditions, contentVersion));
         }
         Function<Barrier, CommitResult> commitRecord = barrier -> CommitRequests.sendRequest(
                 context.getLog(),
-                createRequest(parts, conditions, barrier.version()).withBarrier(barrier));
+                createRequest(parts, conditions, otherConditions, barrier.version())
+                        .withBarrier(barrier));
         try {
             return terms.erasure instanceof ErasureCommit erasure
                     ? erasure.commitChange(this::createEdits, commitRecord)
@@ -242,16 +244,25 @@ final class CommitRunner {
         return terms.editSource == null ? List.of() : terms.editSource.apply(latest);
     }
 
-    private CommitRequest createRequest(List<Part> parts, List<CommitCondition> conditions, long committedVersion) {
+    private CommitRequest createRequest(
+            List<Part> parts,
+            List<CommitCondition> keyConditions,
+            List<CommitCondition> otherConditions,
+            long committedVersion) {
         CommitRequest.Builder request = CommitRequest.createBuilder(catalog.getContentVersion())
                 .addParts(stagedEntries)
                 .setReservation(reservation);
         CommitRequests.addWrittenKeys(request, parts);
         terms.writtenKeys.forEach(request::addWrittenKeys);
+        for (CommitCondition condition : keyConditions) {
+            request.addCondition(condition)
+                    .addWrittenKeys(
+                            LaterWrites.createReadMarker(condition.keys().tableId()));
+        }
         if (terms.erasure instanceof ErasureCommit erasure) {
             erasure.listWrittenKeys().forEach(request::addWrittenKeys);
         }
-        conditions.forEach(request::addCondition);
+        otherConditions.forEach(request::addCondition);
         terms.registers.forEach(request::addRegister);
         createOutcomes.apply(committedVersion).forEach(request::addOutcome);
         return request.buildRequest();
@@ -261,7 +272,7 @@ final class CommitRunner {
         return tables.stream()
                 .map(TableChanges::createCondition)
                 .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(ArrayList::new));
+                .toList();
     }
 
     /** A replay either appends parts to those of its table, or replaces small ones. */

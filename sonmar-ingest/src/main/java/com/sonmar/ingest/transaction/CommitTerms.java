@@ -7,7 +7,9 @@ import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitTerms {
     final List<LogRegister> registers = new ArrayList<>();
     final List<TableKeys> writtenKeys = new ArrayList<>();
+    final Map<Long, List<Long>> truncatePositionsByTableId = new HashMap<>();
     final List<Consumer<Catalog>> catalogChecks = new ArrayList<>();
 
     @Nullable

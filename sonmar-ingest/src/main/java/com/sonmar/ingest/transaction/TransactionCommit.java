@@ -114,7 +114,11 @@ record TransactionCommit(
         history.recordKnownOutcomes(new CommitRunner(
                         context,
                         tables.stream()
-                                .flatMap(table -> table.listTableChanges().stream())
+                                .flatMap(
+                                        table -> table
+                                                .listTableChanges(
+                                                        terms.truncatePositionsByTableId.get(table.getTableId()))
+                                                .stream())
                                 .toList(),
                         terms,
                         createOutcomes)

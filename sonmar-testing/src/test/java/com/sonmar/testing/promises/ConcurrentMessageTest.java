@@ -58,7 +58,7 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     /** The concurrent transaction would follow the reload in {@code target}, and precede it in {@code source}. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-        TRUNCATE target, source; INSERT INTO target VALUES (1, 10) | SELECT 1
+        TRUNCATE target; TRUNCATE source; INSERT INTO target VALUES (1, 10) | SELECT 1
         TRUNCATE target; INSERT INTO target VALUES (1, 10)         | TRUNCATE source
         TRUNCATE target                                            | INSERT INTO target TABLE source
         TRUNCATE target                                            | DROP TABLE target; CREATE TABLE target AS SELECT 1
@@ -76,6 +76,7 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     @CsvSource(delimiter = '|', textBlock = """
         TRUNCATE target, source                                        | ''
         TRUNCATE target, first_copy; INSERT INTO target VALUES (1, 10) | 1:10 2:20 2:20
+        TRUNCATE target, source; INSERT INTO target VALUES (1, 10)     | 1:10 2:20 2:20
         """)
     void truncateOfTwoTablesTreatsAConcurrentTransactionAlike(String reload, String expectedRows) throws SQLException {
         second.execute(
@@ -307,16 +308,52 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                RELOAD,
-                "BEGIN;" + RELOAD + "COMMIT",
-                "DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY
-            })
-    void reloadOfAKeyedTableFailsBesideAWrite(String message) throws Exception {
+    @ValueSource(strings = {RELOAD, "BEGIN;" + RELOAD + "COMMIT", RELOAD + "TRUNCATE target;" + LOAD})
+    void reloadOfAKeyedTablePrecedesTheUpsertsDuringItsLoad(String message) throws Exception {
         second.execute("INSERT INTO target VALUES (9, 90)");
         startMessage(message);
+        second.execute("INSERT INTO target VALUES (1, 11);" + LIVE_INSERT + "; CALL sonmar.tier('target')");
+        second.execute("INSERT INTO target VALUES (1, 12) ON CONFLICT (id) DO UPDATE SET n = excluded.n");
+
+        assertThat(finishMessage()).isEmpty();
+
+        assertRows("target", "1:12 2:20");
+        second.execute("CALL sonmar.tier('target')");
+        assertRows("target", "1:12 2:20");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        UPDATE target SET n = n + 1                                                      | 9:91
+        INSERT INTO target VALUES (9, 1) ON CONFLICT (id) DO UPDATE SET n = target.n + 1 | 9:91
+        INSERT INTO target SELECT id + 10, n FROM target                                 | 9:90 19:90
+        BEGIN; TABLE target; INSERT INTO target VALUES (19, 90); COMMIT                  | 9:90 19:90
+        """)
+    void reloadOfAKeyedTableFailsBesideAWriteThatHasReadIt(String write, String expectedRows) throws SQLException {
+        second.execute("INSERT INTO target VALUES (9, 90)");
+        first.execute("BEGIN; TRUNCATE target;" + LOAD);
+        second.execute(write);
+
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", expectedRows);
+    }
+
+    @Test
+    void reloadKeepsTheRowsOfAnAppendOnlyTableThatItTruncatesAfterAKeyedOne() throws SQLException {
+        createAppendOnlyTables();
+        first.execute("BEGIN; TRUNCATE source; TRUNCATE target;" + LOAD);
         second.execute(LIVE_INSERT);
+
+        first.execute("COMMIT");
+        assertRows("target", "1:10 2:20");
+    }
+
+    @Test
+    void replacementOfAKeyedTableFailsBesideAWrite() throws Exception {
+        second.execute("INSERT INTO target VALUES (9, 90)");
+        startMessage("DROP TABLE target; CREATE TABLE target (id int, n bigint);" + COPY);
+        second.execute(LIVE_INSERT);
+
         assertThat(finishMessage()).contains("C40001");
         assertRows("target", "2:20 9:90");
     }
@@ -336,7 +373,8 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     void blockReplacesRowsOnlyWithoutAConcurrentWrite(String reload) throws SQLException {
         second.execute("INSERT INTO target VALUES (9, 90); INSERT INTO source VALUES (1, 10)");
         first.execute("BEGIN;" + reload);
-        second.execute(LIVE_INSERT);
+        second.execute(LIVE_INSERT + " ON CONFLICT DO NOTHING");
+
         first.assertFails("40001", "COMMIT");
         assertRows("target", "2:20 9:90");
         assertRows("source", "1:10");

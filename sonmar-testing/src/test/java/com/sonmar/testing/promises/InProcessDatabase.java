@@ -32,8 +32,6 @@ import java.util.function.UnaryOperator;
 
 /** Every role in this JVM, with the clients that a test needs to play one more gateway or worker. */
 final class InProcessDatabase implements AutoCloseable {
-    private static final List<String> WORKER_NAMES = List.of("worker-1", "worker-2");
-
     final NodeContext node;
     final RemoteLogClient log;
     final Archive archive;
@@ -54,7 +52,8 @@ final class InProcessDatabase implements AutoCloseable {
         for (int index = 1; index <= 3; index++) {
             cluster.startNode("log-" + index, Role.LOG, LogNode::start);
         }
-        startWorkers();
+        cluster.startNode("worker-1", Role.WORKER, endpoints, WorkerNode::start);
+        cluster.startNode("worker-2", Role.WORKER, endpoints, WorkerNode::start);
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
         Node gateway = cluster.startNode("gateway", Role.GATEWAY, endpoints, GatewayNode::start);
         await().atMost(Duration.ofMinutes(1)).until(gateway::isReady);
@@ -88,17 +87,9 @@ final class InProcessDatabase implements AutoCloseable {
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
     }
 
-    void startWorkers() {
-        WORKER_NAMES.forEach(name -> cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start));
-    }
-
-    void stopWorkers() {
-        WORKER_NAMES.forEach(cluster::stopNode);
-    }
-
     /** Empties the workers' tails and caches. */
     void restartWorkers() {
-        for (String name : WORKER_NAMES) {
+        for (String name : List.of("worker-1", "worker-2")) {
             cluster.stopNode(name);
             cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start);
         }
