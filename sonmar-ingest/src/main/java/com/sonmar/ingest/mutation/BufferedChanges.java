@@ -115,6 +115,12 @@ public final class BufferedChanges implements TableChanges {
                 : new CommitCondition(CommitRequests.collectKeys(getTableId(), dependentParts), getReadPositions());
     }
 
+    @Override
+    public boolean dependsOnStoredRows() {
+        return rows.getConditionalWrites().values().stream()
+                .anyMatch(write -> write.statement().dependsOnStoredRows());
+    }
+
     /** Returns whether a part that was planned for {@code table} has a row that is not NULL at the index {@code column}. */
     private boolean hasValue(TableDefinition table, int column) {
         return parts.stream()

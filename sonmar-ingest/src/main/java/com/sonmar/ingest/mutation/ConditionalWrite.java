@@ -113,7 +113,7 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             return applied;
         }
         if (!branches.stream().allMatch(VersionLineage::isEqualInAllRows)) {
-            throw new StaleTimeException(table.name());
+            return advanceRowVersions(rows, input);
         }
         try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut()) {
             Map<Long, Long> laterVersions = new HashMap<>();
@@ -125,8 +125,45 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
                 }
             }
             return KeyVersions.omitStaleChanges(
-                    table, KeyVersions.replaceStaleVersions(table, rows, input, laterVersions), input::findVersion);
+                    table,
+                    KeyVersions.replaceStaleVersions(table, rows, input, (_, version) -> laterVersions.get(version)),
+                    input::findVersion);
         }
+    }
+
+    /** Evaluates the overtaken keys of {@code rows} at a later time, and takes only their versions from that. */
+    private InputRows advanceRowVersions(InputRows rows, KeyedStatement.InputLookup input) {
+        TableDefinition table = getTable();
+        if (cut.isTransactionCut()) {
+            throw new StaleTimeException(table.name());
+        }
+        List<RowKey> staleKeys = new ArrayList<>();
+        KeyChange.forEachChange(table, rows, (key, change) -> {
+            if (KeyVersions.isStale(KeyVersions.findVersion(table, change.toReference()), input.findVersion(key))) {
+                staleKeys.add(key);
+            }
+        });
+        Map<RowKey, Long> laterVersions = new HashMap<>();
+        try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut();
+                CutEvaluator laterCut = cut.withTimestamp(freshCut.getCut().timestampMicros())) {
+            statement.evaluateKeysAtLaterTime(
+                    laterCut,
+                    staleKeys,
+                    input,
+                    laterRows -> KeyChange.forEachChange(table, laterRows, (key, change) -> {
+                        if (KeyVersions.findVersion(table, change.toReference()) instanceof Long version
+                                && !KeyVersions.isStale(version, input.findVersion(key))) {
+                            laterVersions.put(key, version);
+                        }
+                    }));
+        }
+        if (!laterVersions.keySet().containsAll(staleKeys)) {
+            throw new StaleTimeException(table.name());
+        }
+        return KeyVersions.omitStaleChanges(
+                table,
+                KeyVersions.replaceStaleVersions(table, rows, input, (key, _) -> laterVersions.get(key)),
+                input::findVersion);
     }
 
     /** Runs {@code reader}, which uses {@link #cut}. That may have expired while the transaction was idle. */

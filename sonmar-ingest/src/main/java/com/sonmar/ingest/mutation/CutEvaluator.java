@@ -31,7 +31,7 @@ public final class CutEvaluator implements AutoCloseable {
     private final TableDefinition table;
     private final PendingTables pendingTables;
     private final String timeZone;
-    private final @Nullable String userName;
+    private @Nullable String userName;
     private final RowListEvaluator rowLists;
     private final @Nullable Supplier<PinnedCut> transactionCut;
     private final @Nullable ReturnedRows returnedRows;
@@ -62,6 +62,15 @@ public final class CutEvaluator implements AutoCloseable {
             EvaluationServices services, TableDefinition table, PendingTables pendingTables, Supplier<PinnedCut> cut) {
         return new CutEvaluator(
                 services, table, pendingTables, new WriteOptions("UTC", null), new RowListEvaluator(), cut);
+    }
+
+    /** Returns an evaluator of the same rows, for which {@code now()} is {@code timestampMicros}. It requires a cut of its own. */
+    CutEvaluator withTimestamp(long timestampMicros) {
+        CutEvaluator later = new CutEvaluator(
+                services, table, pendingTables, new WriteOptions(timeZone, null), new RowListEvaluator(), null);
+        later.userName = userName;
+        later.cut = new Cut(getCut().catalogVersion(), getCut().positions(), timestampMicros);
+        return later;
     }
 
     @Nullable

@@ -51,14 +51,18 @@ public final class InsertOnConflict implements KeyedStatement {
 
     /** Returns whether the action writes the proposed row whatever exists, so that it needs neither a read nor a condition. */
     public static boolean replacesWholeRow(TableDefinition table, ConflictAction action) {
-        int columnCount = table.columns().size();
         return action instanceof ConflictAction.DoUpdate update
                 && update.condition() == null
-                && IntStream.range(0, columnCount)
-                        .allMatch(column -> update.newRow().get(column) instanceof Expression.ColumnReference reference
-                                && (reference.index() == columnCount + column
-                                        || (reference.index() == column
-                                                && table.primaryKey().contains(column))));
+                && assignsProposedRow(table, update);
+    }
+
+    private static boolean assignsProposedRow(TableDefinition table, ConflictAction.DoUpdate update) {
+        int columnCount = table.columns().size();
+        return IntStream.range(0, columnCount)
+                .allMatch(column -> update.newRow().get(column) instanceof Expression.ColumnReference reference
+                        && (reference.index() == columnCount + column
+                                || (reference.index() == column
+                                        && table.primaryKey().contains(column))));
     }
 
     /** Returns whether an updated row may be computed from its own old version through {@code source}. */
@@ -96,11 +100,23 @@ public final class InsertOnConflict implements KeyedStatement {
 
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
-        PlanNode replaySource = updatesFromOwnTable(table, source, action) ? overlaySource(cut, keys, input) : source;
+        PlanNode replaySource = overlaySource(cut, keys, input);
         if (replaySource.equals(source)) {
             applyAction(cut, keys, input, output);
-            return;
+        } else {
+            evaluateSource(cut, replaySource, keys, input, output);
         }
+    }
+
+    @Override
+    public void evaluateKeysAtLaterTime(
+            CutEvaluator laterCut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
+        evaluateSource(laterCut, overlaySource(laterCut, keys, input), keys, input, output);
+    }
+
+    /** Applies the action to the rows that {@code replaySource} proposes for {@code keys}. */
+    private void evaluateSource(
+            CutEvaluator cut, PlanNode replaySource, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
         try (WriteMemoryPool.Reservation replayMemory = memory.createChild()) {
             InsertOnConflict replay = new InsertOnConflict(table, replaySource, action, replayMemory);
             Set<RowKey> keySet = Set.copyOf(keys);
@@ -141,6 +157,16 @@ public final class InsertOnConflict implements KeyedStatement {
     }
 
     @Override
+    public boolean dependsOnStoredRows() {
+        return table.isVersioned()
+                || !readsOnlyOwnRows()
+                || !(action instanceof ConflictAction.DoUpdate update
+                        && Objects.requireNonNullElse(update.condition(), Expressions.TRUE)
+                                .equals(Expressions.TRUE)
+                        && assignsProposedRow(table, update));
+    }
+
+    @Override
     public boolean readsHiddenColumns() {
         return action instanceof ConflictAction.DoUpdate && TargetScan.readsHiddenColumns(source, table);
     }
@@ -169,6 +195,9 @@ public final class InsertOnConflict implements KeyedStatement {
 
     /** Returns the source in which each of {@code keys} reads its own row from {@code input}. */
     private PlanNode overlaySource(CutEvaluator cut, List<RowKey> keys, InputLookup input) {
+        if (!updatesFromOwnTable(table, source, action)) {
+            return source;
+        }
         List<RowReference> rows =
                 keys.stream().map(input::apply).filter(Objects::nonNull).toList();
         return new ReplayPlanner(table, keys, rows, cut.getEvaluationContext()).planProposedRows(source);

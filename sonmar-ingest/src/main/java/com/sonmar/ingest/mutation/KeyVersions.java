@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -82,14 +83,19 @@ final class KeyVersions {
 
     /** Returns {@code changes} in which {@code laterVersions} has mapped each version that is below that of its key. */
     static InputRows replaceStaleVersions(
-            TableDefinition table, InputRows changes, KeyedStatement.InputLookup input, Map<Long, Long> laterVersions) {
+            TableDefinition table,
+            InputRows changes,
+            KeyedStatement.InputLookup input,
+            BiFunction<RowKey, Long, @Nullable Long> laterVersions) {
         int column = getColumn(table);
         Batch rows = changes.rows();
         VectorBuilder versions = new VectorBuilder(table.getColumnType(column), rows.rowCount());
         for (int row = 0; row < rows.rowCount(); row++) {
             RowKey key = RowKey.of(table, rows, row);
             Long version = findVersion(table, new RowReference(rows, row));
-            if (isStale(version, input.findVersion(key)) && laterVersions.get(version) instanceof Long laterVersion) {
+            if (version != null
+                    && isStale(version, input.findVersion(key))
+                    && laterVersions.apply(key, version) instanceof Long laterVersion) {
                 input.recordAdvancedVersion(key);
                 version = laterVersion;
             }
@@ -100,7 +106,7 @@ final class KeyVersions {
         return new InputRows(new Batch(columns, rows.rowCount()), changes.deletes());
     }
 
-    private static boolean isStale(@Nullable Long version, @Nullable Long currentVersion) {
+    static boolean isStale(@Nullable Long version, @Nullable Long currentVersion) {
         return version != null && currentVersion != null && version < currentVersion;
     }
 

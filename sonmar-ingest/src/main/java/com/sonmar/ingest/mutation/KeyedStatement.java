@@ -43,6 +43,12 @@ public interface KeyedStatement {
      */
     void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output);
 
+    /** Like {@link #evaluateKeys}, for a {@code laterCut} that differs from that of {@link #evaluateAll} in its time. */
+    default void evaluateKeysAtLaterTime(
+            CutEvaluator laterCut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
+        evaluateKeys(laterCut, keys, input, output);
+    }
+
     /** Returns, after {@link #evaluateAll}, the only keys that the statement can change, or null if it can change any. */
     @Nullable
     Set<RowKey> findCandidateKeys();
@@ -55,6 +61,11 @@ public interface KeyedStatement {
 
     /** Returns how it computes the versions of changes that depend on their keys' rows. The table has a version column. */
     VersionLineage traceVersion();
+
+    /** Returns false if its changes are the same for any rows of its table. */
+    default boolean dependsOnStoredRows() {
+        return true;
+    }
 
     /** Returns whether {@link #evaluateAll} leaves out the changes whose version is below that of their key. */
     default boolean comparesVersions() {

@@ -153,6 +153,11 @@ public final class StatementCombiner {
         }
 
         @Override
+        public boolean dependsOnStoredRows() {
+            return members.stream().anyMatch(member -> member.write.statement().dependsOnStoredRows());
+        }
+
+        @Override
         public void checkDefinition(Catalog catalog) {
             DefinitionCheck.checkNames(catalog, target.table(), _ -> true);
             DefinitionCheck.checkNotTruncated(catalog, target.table());

@@ -16,6 +16,11 @@ public interface TableChanges {
     @Nullable
     CommitCondition createCondition();
 
+    /** Returns false if the parts would be the same for any stored rows, whatever their condition is. */
+    default boolean dependsOnStoredRows() {
+        return true;
+    }
+
     /** Throws if another session's DDL up to {@code catalog} has invalidated the parts. */
     void checkDefinition(Catalog catalog);
 

@@ -97,7 +97,11 @@ final class CommitRunner {
     }
 
     private List<TableKeys> listReadKeys() {
-        return createKeyConditions().stream().map(CommitCondition::keys).toList();
+        return tables.stream()
+                .map(TableChanges::createCondition)
+                .filter(Objects::nonNull)
+                .map(CommitCondition::keys)
+                .toList();
     }
 
     /** Lets the commits of a key take turns if their replays outlast a reservation. Returns the nanoseconds that it has waited. */
@@ -203,11 +207,11 @@ final class CommitRunner {
         List<Part> parts =
                 tables.stream().flatMap(table -> table.getParts().stream()).toList();
         long contentVersion = catalog.getContentVersion();
-        List<CommitCondition> conditions = createKeyConditions();
+
         if (!terms.hasEffect()
                 && terms.conditionSource == null
                 && terms.writtenKeys.isEmpty()
-                && conditions.isEmpty()
+                && listReadKeys().isEmpty()
                 && GroupCommitter.acceptsParts(parts)) {
             return context.groupCommitter().commitParts(contentVersion, parts, createOutcomes.apply(contentVersion));
         }
@@ -219,13 +223,11 @@ final class CommitRunner {
         stageNewParts(parts);
         List<CommitCondition> otherConditions = terms.createConditions();
         if (!terms.changesCatalog()) {
-            return CommitRequests.sendRequest(
-                    context.getLog(), createRequest(parts, conditions, otherConditions, contentVersion));
+            return CommitRequests.sendRequest(context.getLog(), createRequest(parts, otherConditions, contentVersion));
         }
         Function<Barrier, CommitResult> commitRecord = barrier -> CommitRequests.sendRequest(
                 context.getLog(),
-                createRequest(parts, conditions, otherConditions, barrier.version())
-                        .withBarrier(barrier));
+                createRequest(parts, otherConditions, barrier.version()).withBarrier(barrier));
         try {
             return terms.erasure instanceof ErasureCommit erasure
                     ? erasure.commitChange(this::createEdits, commitRecord)
@@ -245,19 +247,21 @@ final class CommitRunner {
     }
 
     private CommitRequest createRequest(
-            List<Part> parts,
-            List<CommitCondition> keyConditions,
-            List<CommitCondition> otherConditions,
-            long committedVersion) {
+            List<Part> parts, List<CommitCondition> otherConditions, long committedVersion) {
+
         CommitRequest.Builder request = CommitRequest.createBuilder(catalog.getContentVersion())
                 .addParts(stagedEntries)
                 .setReservation(reservation);
         CommitRequests.addWrittenKeys(request, parts);
         terms.writtenKeys.forEach(request::addWrittenKeys);
-        for (CommitCondition condition : keyConditions) {
-            request.addCondition(condition)
-                    .addWrittenKeys(
+        for (TableChanges table : tables) {
+            if (table.createCondition() instanceof CommitCondition condition) {
+                request.addCondition(condition);
+                if (table.dependsOnStoredRows()) {
+                    request.addWrittenKeys(
                             LaterWrites.createReadMarker(condition.keys().tableId()));
+                }
+            }
         }
         if (terms.erasure instanceof ErasureCommit erasure) {
             erasure.listWrittenKeys().forEach(request::addWrittenKeys);
@@ -266,13 +270,6 @@ final class CommitRunner {
         terms.registers.forEach(request::addRegister);
         createOutcomes.apply(committedVersion).forEach(request::addOutcome);
         return request.buildRequest();
-    }
-
-    private List<CommitCondition> createKeyConditions() {
-        return tables.stream()
-                .map(TableChanges::createCondition)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     /** A replay either appends parts to those of its table, or replaces small ones. */

@@ -50,6 +50,8 @@ class AtomicMessageTest extends TwoSessionFixture {
         long expectedVersion = readContentVersion();
         for (SqlClient session : List.of(client, first)) {
             session.assertFails("22012", changes + FAILING_INSERT);
+            // The boundary of a TRUNCATE is a content version that changes no table.
+            expectedVersion += changes.contains("TRUNCATE") ? 1 : 0;
             assertRows("target", "1:5 9:9");
             assertThat(readContentVersion()).isEqualTo(expectedVersion);
         }

@@ -2,14 +2,20 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.mutation.ReadVersion;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.testing.SqlClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,22 +31,23 @@ class SchemaCommitTest extends TwoSessionFixture {
             INSERT INTO source SELECT * FROM old_source;
             DROP TABLE old_source""";
 
-    /** Only a worker can read a row. */
     @Test
-    void commitReadsNoRowAfterARoundAndUnrelatedDdl() throws SQLException {
-        first.execute("INSERT INTO target VALUES (1, 0)");
-        first.execute("BEGIN; UPDATE target SET n = n + 1 WHERE id = 1");
-        second.execute("INSERT INTO target VALUES (2, 0); CALL sonmar.tier('target')");
-        second.execute("CREATE TABLE first_copy (n int)");
+    void roundAndUnrelatedDdlNeedNoReplay(@TempDir Path directory) throws Exception {
+        CatalogStore store = database.node.metadata().getCatalogStore();
+        TableDefinition table = database.readHead("target").definition();
+        Supplier<ReadVersion> readVersion =
+                () -> new ReadVersion(List.of(), store.readLatest().getContentVersion(), database.readHead("target"));
+        Predicate<ReadVersion> isCurrent =
+                version -> version.hasSameArchive(store.readLatest(), table, database.archive);
 
-        database.stopWorkers();
-        try {
-            first.execute("COMMIT");
-        } finally {
-            database.startWorkers();
-        }
+        ReadVersion beforeImport = readVersion.get();
+        importRow(directory, "target", 1, 1);
+        ReadVersion afterImport = readVersion.get();
+        second.execute("INSERT INTO target VALUES (2, 0); CALL sonmar.tier('target'); CREATE TABLE first_copy (n int)");
 
-        assertRows("target", "1:1 2:0");
+        assertThat(isCurrent).accepts(afterImport).rejects(beforeImport);
+        second.execute("TRUNCATE target");
+        assertThat(isCurrent).rejects(afterImport);
     }
 
     @ParameterizedTest

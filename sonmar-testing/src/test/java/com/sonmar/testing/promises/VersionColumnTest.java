@@ -151,6 +151,10 @@ class VersionColumnTest extends TwoSessionFixture {
     @ValueSource(
             strings = {
                 "UPDATE t SET n = n + 1, at = now()",
+                "UPDATE t SET n = n + 1, at = now() + n * interval '1 microsecond'",
+                "UPDATE t SET n = n + 1, at = now() + s.id * interval '1 microsecond' FROM generate_series(1, 2) s (id) WHERE s.id = t.id",
+                "INSERT INTO t SELECT id, 0, now() + id * interval '1 microsecond' FROM generate_series(1, 2) id ON CONFLICT (id) DO UPDATE SET n = t.n + 1, at = excluded.at",
+                "MERGE INTO t USING generate_series(1, 2) s (id) ON s.id = t.id WHEN MATCHED THEN UPDATE SET n = n + 1, at = now() + n * interval '1 microsecond'",
                 "UPDATE t SET n = n + 1, at = CASE WHEN n >= 0 THEN now() ELSE at END",
                 "MERGE INTO t USING generate_series(1, 2) s (id) ON s.id = t.id WHEN MATCHED THEN UPDATE SET n = n + 1, at = now() WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, '2020-01-01')",
                 "INSERT INTO t VALUES (1, 0, '2020-01-01'), (2, 0, '2020-01-01') ON CONFLICT (id) DO UPDATE SET n = t.n + 1, at = now()",
