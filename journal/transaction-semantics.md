@@ -29,7 +29,7 @@ PostgreSQL makes them wait. Here a paused gateway must delay no writer, so there
 | Truncate at the statement's barrier | The statement writes an empty barrier, and the commit uses its version as `truncateVersion`. Later entries stay, and readers and tiering see what they would after a slow tiering round. |
 
 The last option gives PostgreSQL's result for an append-only table, and is used there. It costs one more barrier. In a keyed table a concurrent `UPDATE` stores a whole row that it derived from a removed one,
-and its log entry looks like any upsert. So keyed tables, and tables that are dropped and created again, use the second option. For a message without `BEGIN` this is a new `40001`; `TRUNCATE t; COMMIT; ...` has the former behavior.
+and its log entry looks like any upsert. So keyed tables used the second option until [such commits were marked](bugs/keyed-reload-fails-beside-writers.md), and tables that are dropped and created again still do. For a message without `BEGIN` this is a new `40001`; `TRUNCATE t; COMMIT; ...` has the former behavior.
 
 The first version gave each table its own boundary. A tester, which is a model, showed that `TRUNCATE a, k` then kept a concurrent transaction's row in `a` and removed it from `k`. The missing rule was that a
 transaction has one position among the concurrent writes. It now has at most one boundary, and uses it only if a table that it reloads has changed; the other tables that it reads or empties must then be unchanged since the boundary.

@@ -65,6 +65,10 @@ final class RequestRouter {
                         request -> submitRequest(
                                 context.loop()::executeUnordered,
                                 () -> CompletableFuture.completedFuture(confirmCut(request))));
+        register(ClientProtocol.RETAIN_PART, part -> {
+            shards.getDataShard(part.shard()).getRole().trimmer().retainIndex(part.index());
+            return CompletableFuture.completedFuture(true);
+        });
         register(ClientProtocol.WRITE_BARRIER, barrier -> getCommitLeader().writeBarrier(barrier));
         register(ClientProtocol.FIND_OUTCOMES, request -> getCommitLeader().findOutcomes(request));
         register(ClientProtocol.READ_STATE, request -> getCommitLeader().readState(request));

@@ -25,6 +25,9 @@ public interface LogClient extends LogReader {
         return parts.stream().map(this::stagePart).toList();
     }
 
+    /** Restarts the staging timeout of {@code part} and of its shard's later parts, unless it has ended. It reports no failure. */
+    void retainPart(StagedPart part);
+
     /**
      * Commits a request at most once. The future never fails: the result tells the outcomes apart. Concurrent requests may commit
      * in any order.

@@ -50,6 +50,12 @@ public final class InMemoryLogClient implements LogClient {
     }
 
     @Override
+    public void retainPart(StagedPart part) {
+        // This log has no staging timeout.
+
+    }
+
+    @Override
     public int getShardCount() {
         return shards.size();
     }

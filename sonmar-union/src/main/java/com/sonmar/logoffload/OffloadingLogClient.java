@@ -112,6 +112,11 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     }
 
     @Override
+    public void retainPart(StagedPart part) {
+        walClient.retainPart(part);
+    }
+
+    @Override
     public CompletableFuture<CommitResult> commit(CommitRequest request) {
         return walClient.commit(request);
     }

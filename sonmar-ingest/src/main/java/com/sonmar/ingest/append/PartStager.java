@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Stages parts in their shards, with a bounded number of bytes in flight. Small parts of one table and shard share an entry. */
 public final class PartStager {
@@ -18,6 +19,7 @@ public final class PartStager {
     private static final long MAX_CALL_BYTES = 1 << 20;
 
     private final LogClient log;
+    private final Consumer<StagedPart> listener;
     private final Map<Target, MergedParts> mergedByTarget = new LinkedHashMap<>();
     private final List<CompletableFuture<StagedPart>> results = new ArrayList<>();
     private List<LogPart> unsentParts = new ArrayList<>();
@@ -31,13 +33,19 @@ public final class PartStager {
         long byteCount;
     }
 
-    private PartStager(LogClient log) {
+    private PartStager(LogClient log, Consumer<StagedPart> listener) {
         this.log = log;
+        this.listener = listener;
     }
 
     /** Returns the staged entries of {@code parts}. Those of one table and shard keep their order. */
     public static List<StagedPart> stageParts(LogClient log, List<Part> parts) {
-        PartStager stager = new PartStager(log);
+        return stageParts(log, parts, _ -> {});
+    }
+
+    /** Like {@link #stageParts(LogClient, List)}, and passes each entry to {@code listener}, on any thread, once it is staged. */
+    public static List<StagedPart> stageParts(LogClient log, List<Part> parts, Consumer<StagedPart> listener) {
+        PartStager stager = new PartStager(log, listener);
         parts.forEach(stager::addPart);
         stager.mergedByTarget.values().forEach(stager::flushMergedParts);
         stager.sendParts();
@@ -88,6 +96,7 @@ public final class PartStager {
         }
         Futures.checkInterrupted();
         List<CompletableFuture<StagedPart>> call = log.stageParts(unsentParts);
+        call.forEach(result -> result.thenAccept(listener));
         results.addAll(call);
         unsentParts = new ArrayList<>();
         unsentBytes = 0;

@@ -9,6 +9,7 @@ import com.sonmar.ingest.IngestSettings;
 import com.sonmar.ingest.append.CommitRequests;
 import com.sonmar.ingest.append.GroupCommitter;
 import com.sonmar.ingest.append.Part;
+import com.sonmar.ingest.append.PartRetainer;
 import com.sonmar.ingest.append.PartStager;
 import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.ingest.mutation.TableChanges;
@@ -50,6 +51,9 @@ final class CommitRunner {
 
     private static final int AWAITED_REPLAY_COUNT = 32;
 
+    /** Smaller parts cost less to stage again than to retain. */
+    private static final long MIN_RETAINED_BYTES = 1 << 20;
+
     private final WriteContext context;
     private final List<? extends TableChanges> tables;
     private final CommitTerms terms;
@@ -61,6 +65,7 @@ final class CommitRunner {
     private final List<StagedPart> stagedEntries = new ArrayList<>();
     private Catalog catalog;
     private @Nullable KeyReservation reservation;
+    private @Nullable PartRetainer retainer;
     private Duration lastReplayTime = Duration.ZERO;
     private KeyLocks.@Nullable Lock slowReplayLock;
 
@@ -90,6 +95,7 @@ final class CommitRunner {
                 : context.keyLocks().acquireLock(readKeys, context.conflictTimeout(), KEY_LOCK_TIMEOUT)) {
             return sendUntilAccepted();
         } finally {
+            discardStagedParts();
             if (slowReplayLock != null) {
                 slowReplayLock.close();
             }
@@ -284,13 +290,22 @@ final class CommitRunner {
         stagedEntries.removeIf(entry -> rebuiltTableIds.contains(entry.tableId()));
         stagedParts.forEach(newParts::remove);
         List<Part> unstaged = parts.stream().filter(newParts::contains).toList();
-        stagedEntries.addAll(PartStager.stageParts(context.getLog(), unstaged));
+        if (retainer == null && Part.sumSizes(parts) >= MIN_RETAINED_BYTES) {
+            retainer = PartRetainer.start(context.getLog());
+            stagedEntries.forEach(retainer::addPart);
+        }
+        stagedEntries.addAll(
+                PartStager.stageParts(context.getLog(), unstaged, retainer == null ? _ -> {} : retainer::addPart));
         stagedParts.addAll(unstaged);
     }
 
     private void discardStagedParts() {
         stagedParts.clear();
         stagedEntries.clear();
+        if (retainer != null) {
+            retainer.close();
+            retainer = null;
+        }
     }
 
     private SonmarException createTimeoutError(CommitResult.Refused refused) {

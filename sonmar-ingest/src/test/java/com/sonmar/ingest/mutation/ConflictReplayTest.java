@@ -1,6 +1,7 @@
 package com.sonmar.ingest.mutation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
@@ -68,6 +69,17 @@ class ConflictReplayTest extends WriteFixture {
         gateway.execute(createIncrement(Expressions.compare("<", ID, createConstant(1000))), NO_KEY);
 
         assertThat(readCounters()).containsEntry((long) otherId, otherId == 0 ? 2L : 1L);
+    }
+
+    @Test
+    void aSlowCommitRetainsItsStagedParts() {
+        gateway.execute(createLoad(COUNTERS, 200_000), NO_KEY);
+        cluster.calls.clear();
+        runBeforeNextCommit(
+                () -> await().atMost(Duration.ofMinutes(1)).until(() -> cluster.calls.contains("retainPart")));
+
+        assertThat(executeWrite(gateway, createIncrement(Expressions.TRUE), NO_KEY))
+                .isEqualTo(200_000);
     }
 
     @Test

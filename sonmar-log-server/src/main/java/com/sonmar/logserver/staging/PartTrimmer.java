@@ -17,6 +17,8 @@ import com.sonmar.logserver.storage.CheckpointCodec;
 import com.sonmar.logserver.storage.WriteRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Trims a leader's data shard. It has the commit shard raise the shard's floor, waits until this node has indexed that record, and then
@@ -34,6 +36,9 @@ public final class PartTrimmer {
     private final Leader leader;
     private final int shard;
     private final PartAges partAges;
+
+    /** By staging index, when a commit that is still running has last asked to keep the parts from there on. */
+    private final NavigableMap<Long, Long> retentionNanosByIndex = new TreeMap<>();
 
     private long checkedTrimPosition = -1;
     private long checkNanos;
@@ -56,6 +61,11 @@ public final class PartTrimmer {
 
     void onDiskFull() {
         isDiskFull = true;
+    }
+
+    /** Keeps the floor at or below {@code stagingIndex} for another staging timeout.  */
+    public void retainIndex(long stagingIndex) {
+        retentionNanosByIndex.put(stagingIndex, context.loop().getNanos());
     }
 
     void runTick() {
@@ -101,9 +111,14 @@ public final class PartTrimmer {
                 state.getFloor(shard),
                 leader.getRecord().trimPosition(),
                 requireNonNull(leader.getRecord().origin()).position());
+        retentionNanosByIndex
+                .values()
+                .removeIf(nanos ->
+                        context.loop().hasElapsed(nanos, context.options().stagingTimeout()));
+        long retainedIndex = retentionNanosByIndex.isEmpty() ? Long.MAX_VALUE : retentionNanosByIndex.firstKey();
         targetFloor = isDiskFull || !leader.hasWritableQuorum(_ -> true)
                 ? endIndex
-                : index.getPositionMap(shard).findUnlistedIndex(fromIndex, endIndex);
+                : Math.min(retainedIndex, index.getPositionMap(shard).findUnlistedIndex(fromIndex, endIndex));
         isDiskFull = false;
     }
 

@@ -167,6 +167,12 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     }
 
     @Override
+    public void retainPart(StagedPart part) {
+        var _ = new LeaderCall<>(context, part.shard(), ClientProtocol.RETAIN_PART, part)
+                .start(ShardCall.ATTEMPT_TIMEOUT);
+    }
+
+    @Override
     public CompletableFuture<CommitResult> commit(CommitRequest request) {
         return commitSender.commit(request);
     }

@@ -7,6 +7,7 @@ import com.sonmar.log.LogSpace;
 import com.sonmar.log.LogState;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.log.StagedPart;
 import com.sonmar.log.TableListing;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientProtocol {
     public static final RpcMethod<Stage, StageReply> STAGE =
             new RpcMethod<>("log.stage", Stage.class, StageReply.class);
+    public static final RpcMethod<StagedPart, Boolean> RETAIN_PART =
+            new RpcMethod<>("log.retain-part", StagedPart.class, Boolean.class);
     public static final RpcMethod<Commit, CommitReply> COMMIT =
             new RpcMethod<>("log.commit", Commit.class, CommitReply.class);
     public static final RpcMethod<Barrier, Barrier> WRITE_BARRIER =

@@ -172,6 +172,23 @@ class CommitScenarioTest {
     }
 
     @Test
+    void keepsAnUnlistedPartForAsLongAsItsCommitRetainsIt() {
+        CommitRequest.Builder slowRequest = stageUpsert(1);
+        CommitRequest.Builder abandonedRequest = stageUpsert(2);
+        for (int renewal = 0; renewal < 4; renewal++) {
+            client.retainPart(slowRequest.buildRequest().parts().getFirst());
+            Commits.trimToFreshCut(scheduler, client);
+            scheduler.runFor(Duration.ofSeconds(40));
+        }
+
+        Commits.assertCommittedUpTo(commit(slowRequest), 1);
+
+        Commits.trimToFreshCut(scheduler, client);
+        scheduler.runFor(Duration.ofMinutes(1));
+        Commits.assertRefused(commit(abandonedRequest), RefusalReason.EXPIRED_PARTS);
+    }
+
+    @Test
     void trimsAnUnlistedPartAlthoughEachEpochIsShorterThanTheStagingTimeout() {
         stageUpsert(1);
         commit(stageUpsert(2));

@@ -373,7 +373,8 @@ class ConcurrentMessageTest extends TwoSessionFixture {
     void blockReplacesRowsOnlyWithoutAConcurrentWrite(String reload) throws SQLException {
         second.execute("INSERT INTO target VALUES (9, 90); INSERT INTO source VALUES (1, 10)");
         first.execute("BEGIN;" + reload);
-        second.execute(LIVE_INSERT + " ON CONFLICT DO NOTHING");
+        // A TRUNCATE can keep a write that reads no row.
+        second.execute(LIVE_INSERT + (reload.startsWith("TRUNCATE") ? " ON CONFLICT DO NOTHING" : ""));
 
         first.assertFails("40001", "COMMIT");
         assertRows("target", "2:20 9:90");

@@ -3,6 +3,7 @@ package com.sonmar.testing.promises;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction that reads a table at a token and then removes its rows. */
@@ -36,14 +37,27 @@ class TokenExportTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE target", "DROP TABLE target; CREATE TABLE target (id int, n bigint)"})
-    void exportHidesNoWriteSinceTheRemoval(String removal) throws SQLException {
+    @CsvSource(delimiter = '|', textBlock = """
+        TRUNCATE target                                           | ON CONFLICT DO NOTHING
+        DROP TABLE target; CREATE TABLE target (id int, n bigint) | ''
+        """)
+    void exportHidesNoWriteSinceTheRemoval(String removal, String conflictClause) throws SQLException {
         String token = second.queryValue("SELECT sonmar.current_cut()");
         first.execute("BEGIN;" + removal);
-        second.execute("INSERT INTO target VALUES (2, 20)");
+        second.execute("INSERT INTO target VALUES (2, 20) " + conflictClause);
         first.execute("/*+ cut('%s') */ TABLE target".formatted(token));
         first.assertFails("40001", "INSERT INTO target VALUES (1, 10); COMMIT");
         assertRows("target", "2:20");
+    }
+
+    @Test
+    void reloadWithAnExportKeepsAnInsertSinceItsTruncate() throws SQLException {
+        String token = second.queryValue("SELECT sonmar.current_cut()");
+        first.execute("BEGIN; TRUNCATE target");
+        second.execute("INSERT INTO target VALUES (2, 20)");
+        first.execute("/*+ cut('%s') */ TABLE target".formatted(token));
+        first.execute("INSERT INTO target VALUES (1, 10); COMMIT");
+        assertRows("target", "1:10 2:20");
     }
 
     @ParameterizedTest
