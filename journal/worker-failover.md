@@ -40,10 +40,13 @@ a second, with a timeout of 5 s and an object store of 4 MB/s. Each figure is on
 | A worker and its replica are lost | Not run | 1,061 of 3,414, until 45 s | | 221 MB |
 | All restart, two of them late, with a store of 12 MB/s ([another fix](bugs/restores-open-other-workers-shards.md)) | 2,519 of 5,839, until 84 s | 2,562 of 3,987, until 54 s | 674 MB | 298 MB |
 
-The rolling restart did not fail at this size before either, although its workers logged ten refused takeovers, and now none. The third and fourth rows precede the next change.
+The rolling restart did not fail at this size before either, although its workers logged eight refused takeovers, and now none. The third and fourth rows precede the next change.
 
 **The first version still failed 75 of 10,982 panels,** from 150 s after the loss. Its takeover had been admitted by the estimate of a load, outgrew the memory, and displaced rows that panels read.
 A takeover is now refused unless the worker's own shards, scaled to the new number, leave a tenth of the budget. The first row has that rule, which refused three of the four takeovers.
+
+`bench failover --workers 6 --heap 7GiB --fill import --scale 0.002 --change-rate 5000 --query-rate 80 --analysts 0 --checks 5 --warm-up 50s --set log.shards=12 --faults kill:worker-1+worker-4,restart:worker-1+worker-2 --downtime 85s --duration 50s`
+failed none of 21,600 panels after its warm-up, and its 40 checked answers were right. No run above had saturated workers, so none shows whether a holder sustains twice its deltas at full size.
 
 ## Costs and limits
 
