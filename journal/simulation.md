@@ -98,7 +98,11 @@ Kafka sources, table retention and restore have scripted tests, but no random fa
 ## With a commit shard
 
 Two removed rules stopped working when the log got its commit shard. Without `CommitTracker.awaitCommit`, the long polls of the commit records became busy
-loops and no seed ended; they now have their own method. A fenced follower that keeps accepting was not noticed in about 700 seeds, against 83 before, for a reason
-that was not examined. It now has a scenario that delays one message past the fence, and which loses an acknowledged entry in 10 of its 20 seeds without the rule.
+loops and no seed ended; they now have their own method. A fenced follower that keeps accepting was not noticed in about 700 seeds, against 83 before.
+It has a scenario that delays one message past the fence, and which loses an acknowledged entry in 10 of its 20 seeds without the rule.
+
+The random runs missed it because only the commit shard's acknowledgements reach a client now, and a commit must stage its parts first, which the same faults stall. The leader, the follower and the client must also all miss the new epoch,
+which watches and heartbeats announce at once. A fault with those cuts and a late link from any host was not noticed in 200 seeds, since it rarely hit a healthy commit leader and the next fault overlapped it.
+Aimed at the commit leader of a ready cluster, with a delay just beyond the failure timeout, it loses an acknowledged commit at seed 2. It has its own runs, so the other seeds are unchanged.
 
 Two runs of a seed also diverged, because the agent replaced calls of `System.nanoTime` but not the method reference. It now replaces both.

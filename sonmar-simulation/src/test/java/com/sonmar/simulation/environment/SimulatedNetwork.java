@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
     private BiConsumer<Object, Object> replyObserver = (_, _) -> {};
     private BiConsumer<ThreadedProcess, String> requestListener = (_, _) -> {};
     private final Map<Link, Duration> nextDelays = new HashMap<>();
+    private final Map<Link, Duration> linkDelays = new HashMap<>();
 
     public SimulatedNetwork(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -78,6 +79,13 @@ public final class SimulatedNetwork {
         nextDelays.put(new Link(sender, receiver), delay);
     }
 
+    /** Delays each message from {@code sender} to {@code receiver} for {@code duration}, as a congested link does. */
+    public void delayLink(String sender, String receiver, Duration delay, Duration duration) {
+        Link link = new Link(sender, receiver);
+        linkDelays.put(link, delay);
+        scheduler.schedule(duration, () -> linkDelays.remove(link, delay));
+    }
+
     void announceRequest(SimulatedProcess sender, String description) {
         if (sender instanceof ThreadedProcess process) {
             requestListener.accept(process, description);
@@ -91,7 +99,11 @@ public final class SimulatedNetwork {
             scheduler.schedule(nextDelays.remove(link), delivery);
         } else if (!cutLinks.contains(link) && !scheduler.drawChance(conditions.lossRate())) {
             boolean isSlow = scheduler.drawChance(conditions.longDelayRate());
-            scheduler.schedule(scheduler.drawDelay(isSlow ? MAX_LONG_DELAY : conditions.maxDelay()), delivery);
+            scheduler.schedule(
+                    scheduler
+                            .drawDelay(isSlow ? MAX_LONG_DELAY : conditions.maxDelay())
+                            .plus(linkDelays.getOrDefault(link, Duration.ZERO)),
+                    delivery);
         } else {
             return false;
         }

@@ -1,6 +1,7 @@
 package com.sonmar.simulation.log;
 
 import com.google.common.collect.Lists;
+import com.sonmar.log.protocol.Epoch;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.environment.SimulatedNetwork;
@@ -46,6 +47,7 @@ public final class LogFaultInjector {
             _ -> cutAllPower());
     private LogHost damagedHost;
     private boolean hasLatentCorruption;
+    private long lateLeaderEndNanos;
     private boolean isStopped;
 
     public LogFaultInjector(LogCluster cluster, double duplicationRate) {
@@ -65,6 +67,41 @@ public final class LogFaultInjector {
                     this::stopHostBesideFullDisk,
                     this::corruptUnreplicatedEntries));
         }
+    }
+
+    /** Adds a fault after which a sealed leader's entries still arrive, as likely as all the others together. */
+    void addLateLeaderFaults() {
+        faults.addAll(Collections.<Consumer<LogHost>>nCopies(faults.size(), _ -> delayCommitLeader()));
+    }
+
+    /** Watches and heartbeats announce a new epoch at once, so only a process that gets neither can still act in the sealed one. */
+    private void delayCommitLeader() {
+        if (!cluster.isReady() || scheduler.getNanos() < lateLeaderEndNanos) {
+            return;
+        }
+        lateLeaderEndNanos = scheduler.getNanos() + MAX_FAULT_DURATION.toNanos();
+        Epoch epoch = cluster.getRecords().getLast().epoch();
+        LogHost host = cluster.getHost(epoch.getLeader());
+        String receiver = scheduler.drawElement(epoch.getFollowers()).name();
+        List<String> others = new ArrayList<>(cluster.listHostNames());
+        others.removeAll(List.of(host.name, receiver));
+        cluster.network.delayLink(
+                host.name, receiver, scheduler.drawDelay(Duration.ofSeconds(1)).plusSeconds(1), MAX_FAULT_DURATION);
+        for (String name : listProcessNames()) {
+            if (others.contains(name)) {
+                cutBothLinks(host.name, name, MAX_FAULT_DURATION);
+                scheduler.schedule(
+                        scheduler.drawDelay(Duration.ofMillis(600)).plusSeconds(1),
+                        () -> cutBothLinks(receiver, name, Duration.ofSeconds(3)));
+            } else {
+                cutBothLinks(SimulatedEpochStore.HOST, name, MAX_FAULT_DURATION);
+            }
+        }
+    }
+
+    private void cutBothLinks(String first, String second, Duration duration) {
+        cluster.network.cutLink(first, second, duration);
+        cluster.network.cutLink(second, first, duration);
     }
 
     private void throttleHost(LogHost host) {

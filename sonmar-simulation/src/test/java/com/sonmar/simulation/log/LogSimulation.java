@@ -36,6 +36,10 @@ public final class LogSimulation {
         return runSeed(seed, settings, LogFaultInjector::addPartialFaults);
     }
 
+    public static Outcome runSeedWithLateLeaders(long seed) {
+        return runSeed(seed, Map.of(), LogFaultInjector::addLateLeaderFaults);
+    }
+
     private static Outcome runSeed(long seed, Map<String, String> settings, Consumer<LogFaultInjector> configuration) {
         Scheduler scheduler = new Scheduler(seed);
         int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 4, 5));

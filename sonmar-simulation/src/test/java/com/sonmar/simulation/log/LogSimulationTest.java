@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogSimulationTest {
     private static final int SEEDS_PER_CORE = 250;
     private static final int PARTIAL_FAULT_SEEDS_PER_CORE = 50;
+    private static final int LATE_LEADER_SEEDS_PER_CORE = 25;
 
     @Test
     void keepsEveryPromiseUnderRandomFaults() {
@@ -47,6 +48,11 @@ class LogSimulationTest {
     void keepsEveryPromiseUnderRandomPartialFaults(String scrubInterval) {
         Map<String, String> settings = Map.of(LogServerSettings.SCRUB_INTERVAL.key(), scrubInterval);
         Seeds.runSeeds(PARTIAL_FAULT_SEEDS_PER_CORE, seed -> LogSimulation.runSeedWithPartialFaults(seed, settings));
+    }
+
+    @Test
+    void keepsEveryPromiseWhileSealedLeadersMessagesArrive() {
+        Seeds.runSeeds(LATE_LEADER_SEEDS_PER_CORE, LogSimulation::runSeedWithLateLeaders);
     }
 
     @Test

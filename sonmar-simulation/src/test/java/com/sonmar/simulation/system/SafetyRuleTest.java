@@ -49,6 +49,12 @@ class SafetyRuleTest {
                         _ -> true,
                         "P1"),
                 new SafetyRule(
+                        "a fenced follower refuses under random faults",
+                        new Simulation(LogSimulation::runSeedWithLateLeaders, 200),
+                        "logserver.replication.Shard#isUnfencedFollower",
+                        _ -> true,
+                        "P1"),
+                new SafetyRule(
                         "a leader deduplicates retries",
                         SYSTEM,
                         "logserver.commit.RecordWriter#findRecentOutcome",
