@@ -10,4 +10,4 @@
   caches, since only the ordinary plan can spill. The replay deletes its file before it starts.
 - **Cost:** A derived state is limited to half of `query.memory-limit`. A panel beyond that builds up to that much in vain once a minute. A query that reads a cache and
   exceeds its limit for another reason runs twice before it fails. A gateway that is killed during its replay starts without one.
-- **Test:** `GatewayHeapTest.compositePanelWhoseStateExceedsTheHeapRunsItsOrdinaryPlan`. No test ends a gateway during its replay.
+- **Test:** `GatewayHeapTest.compositePanelWhoseStateExceedsTheHeapRunsItsOrdinaryPlan`. `QueryReplayTest` checks that the replayed file is gone; no test ends a gateway during its replay.

@@ -29,10 +29,16 @@ class QueryReplayTest {
             await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
                 runQueries(cluster);
                 assertThat(file).content(StandardCharsets.ISO_8859_1).contains(PANEL, "max(id)");
+                Path link = file.resolveSibling("saved-queries");
+                Files.deleteIfExists(link);
+                Files.createLink(link, file);
                 cluster.restartNode(TestCluster.FIRST_GATEWAY);
                 assertThat(cluster.queryRows(
                                 "SELECT query FROM sonmar.query_statistics WHERE query LIKE '%FROM vis' || 'its%'"))
                         .containsExactly(List.of(PANEL + "$1"));
+                assertThat(Files.getAttribute(link, "unix:nlink"))
+                        .as("links to the replayed file, which a start after a crash must not find")
+                        .isEqualTo(1);
             });
 
             cluster.getProcesses().killNode(TestCluster.FIRST_GATEWAY);
