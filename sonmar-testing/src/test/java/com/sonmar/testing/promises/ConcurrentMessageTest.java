@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other sessions' changes while a message with DDL waits for the input of its COPY, or a block for its COMMIT. */
 class ConcurrentMessageTest extends TwoSessionFixture {
@@ -336,6 +337,17 @@ class ConcurrentMessageTest extends TwoSessionFixture {
 
         first.assertFails("40001", "COMMIT");
         assertRows("target", expectedRows);
+    }
+
+    @Test
+    @ExpectedToFail("An UPDATE of a row that the reload removes can neither precede nor follow it, and does not wait")
+    void reloadOfAKeyedTableCommitsBesideAnUpdate() throws SQLException {
+        second.execute("INSERT INTO target VALUES (1, 0)");
+        first.execute("BEGIN; TRUNCATE target;" + LOAD);
+        second.execute("UPDATE target SET n = n + 1");
+
+        first.execute("COMMIT");
+        assertRows("target", "1:11");
     }
 
     @Test
