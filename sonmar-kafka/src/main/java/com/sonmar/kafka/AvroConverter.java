@@ -1,5 +1,7 @@
 package com.sonmar.kafka;
 
+import java.util.function.Supplier;
+import java.nio.ByteOrder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -33,11 +35,12 @@ import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 
-/** Converts one Avro record to the object that JSON Lines has for its row. No length in the record causes an allocation beyond its size. */
+/** Converts one Avro record to the object that JSON Lines has for its row. No length in the record causes an allocation beyond its size. Only a column rejects a valid value, since the source may ignore its field. */
 final class AvroConverter {
     private static final JsonFactory JSON = new JsonFactory();
     private static final int MAX_DEPTH = 200;
     private static final int MAX_DECIMAL_BYTES = 512;
+private static final int MAX_PLAIN_SCALE = 100;
 
     private final BinaryDecoder input;
     private final int inputLength;
@@ -50,16 +53,16 @@ final class AvroConverter {
         output = JSON.createGenerator(bytes);
     }
 
-    static byte[] convertRecord(byte[] value, Map<Integer, Schema> schemasById) {
+    static byte[] convertRecord(byte[] value, Map<Integer, Supplier<Schema>> schemasById) {
         if (!(SchemaRegistry.findSchemaId(value) instanceof Integer id)) {
             throw createError("it does not start with a zero byte and a schema ID");
         }
-        if (!(schemasById.get(id) instanceof Schema schema)) {
+        if (!(schemasById.get(id) instanceof Supplier<Schema> schema)) {
             throw createError("the registry has no schema " + id);
         }
         try {
             AvroConverter converter = new AvroConverter(value);
-            converter.convertValue(schema, 0);
+            converter.convertValue(schema.get(), 0);
             checkArgument(converter.input.isEnd(), "bytes follow its last field");
             converter.output.close();
             return converter.bytes.toByteArray();
@@ -83,8 +86,8 @@ final class AvroConverter {
             case BOOLEAN -> output.writeBoolean(input.readBoolean());
             case INT -> convertInteger(schema, input.readInt());
             case LONG -> convertInteger(schema, input.readLong());
-            case FLOAT -> output.writeNumber(input.readFloat());
-            case DOUBLE -> output.writeNumber(input.readDouble());
+            case FLOAT -> { float value = input.readFloat(); if (!tryWriteLargeInteger(value)) { output.writeNumber(value); } }
+case DOUBLE -> { double value = input.readDouble(); if (!tryWriteLargeInteger(value)) { output.writeNumber(value); } }
             case STRING -> output.writeString(readString());
             case BYTES -> convertBytes(schema, readBytes(input.readLong()));
             case FIXED -> convertBytes(schema, readBytes(schema.getFixedSize()));
@@ -126,44 +129,64 @@ final class AvroConverter {
         }
     }
 
-    private void convertInteger(Schema schema, long value) throws IOException {
+    /** From 10^7 on, Java writes an exponent, which no integer column accepts, and omits digits of the exact value. */
+private boolean tryWriteLargeInteger(double value) throws IOException {
+boolean isLargeInteger = Math.abs(value) >= 1e7 && Math.abs(value) < 0x1p63 && value == Math.rint(value);
+if (isLargeInteger) { output.writeNumber((long) value); }
+return isLargeInteger;
+}
+
+private void convertInteger(Schema schema, long value) throws IOException {
         String typeName = schema.getLogicalType() instanceof LogicalType type ? type.getName() : "";
         ChronoUnit unit = typeName.endsWith("-millis")
                 ? ChronoUnit.MILLIS
                 : typeName.endsWith("-micros") ? ChronoUnit.MICROS : ChronoUnit.NANOS;
         if (typeName.equals("date")) {
-            writeDate(LocalDate.ofEpochDay(value).toString());
-        } else if (typeName.startsWith("time-")) {
+            output.writeString(LocalDate.ofEpochDay(value).toString());
+        } else if (typeName.startsWith("time-") && value >= 0 && value < ChronoUnit.DAYS.getDuration().dividedBy(unit.getDuration())) {
             output.writeString(
                     LocalTime.ofNanoOfDay(Duration.of(value, unit).toNanos()).format(DateTimeFormatter.ISO_LOCAL_TIME));
         } else if (typeName.startsWith("timestamp-")) {
-            writeDate(Instant.EPOCH.plus(value, unit).toString());
+            output.writeString(Instant.EPOCH.plus(value, unit).toString());
         } else if (typeName.startsWith("local-timestamp-")) {
-            writeDate(LocalDate.EPOCH.atStartOfDay().plus(value, unit).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
+            output.writeString(LocalDate.EPOCH.atStartOfDay().plus(value, unit).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
         } else {
             output.writeNumber(value);
         }
     }
 
-    private void writeDate(String isoText) throws IOException {
-        checkArgument(Character.isDigit(isoText.charAt(0)), "the year of %s is not between 1 and 9999", isoText);
-        output.writeString(isoText);
-    }
+    private void writeDecimal(byte[] unscaledValue, int scale) throws IOException {
+checkArgument(unscaledValue.length <= MAX_DECIMAL_BYTES, "a decimal has %s bytes", unscaledValue.length);
+BigDecimal decimal = new BigDecimal(new BigInteger(unscaledValue), scale);
+output.writeNumber(Math.absExact(scale) <= MAX_PLAIN_SCALE ? decimal.toPlainString() : decimal.toString());
+}
+
+private void convertBigDecimal(byte[] value) throws IOException {
+BinaryDecoder fields = DecoderFactory.get().binaryDecoder(value, null);
+long length = fields.readLong();
+checkArgument(length >= 0 && length <= value.length, "a decimal has the length %s", length);
+byte[] unscaledValue = new byte[(int) length];
+fields.readFixed(unscaledValue);
+writeDecimal(unscaledValue, fields.readInt());
+}
+
+/** A duration has months, days and milliseconds, each an unsigned integer. */
+private void convertDuration(byte[] value) throws IOException {
+ByteBuffer fields = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+output.writeString("%s mons %s days %s milliseconds".formatted(Integer.toUnsignedString(fields.getInt()), Integer.toUnsignedString(fields.getInt()), Integer.toUnsignedString(fields.getInt())));
+}
 
     private void convertBytes(Schema schema, byte[] value) throws IOException {
         switch (schema.getLogicalType()) {
-            case LogicalTypes.Decimal decimal -> {
-                checkArgument(value.length <= MAX_DECIMAL_BYTES, "a decimal has %s bytes", value.length);
-                output.writeNumber(new BigDecimal(new BigInteger(value), decimal.getScale()));
-            }
+            case LogicalTypes.Decimal decimal -> writeDecimal(value, decimal.getScale());
+case LogicalTypes.BigDecimal _ -> convertBigDecimal(value);
+case LogicalTypes.Duration _ -> convertDuration(value);
             case LogicalTypes.Uuid _ ->
                 output.writeString(new UUID(
                                 ByteBuffer.wrap(value).getLong(),
                                 ByteBuffer.wrap(value).getLong(Long.BYTES))
                         .toString());
-            case LogicalType other ->
-                throw new IllegalArgumentException("the logical type " + other.getName() + " is not supported");
-            case null -> output.writeString("\\x" + HexFormat.of().formatHex(value));
+            case null, default -> output.writeString("\\x" + HexFormat.of().formatHex(value));
         }
     }
 

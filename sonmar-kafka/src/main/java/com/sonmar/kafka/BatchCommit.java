@@ -18,20 +18,20 @@ record BatchCommit(
         List<ConsumerRecord<byte[], byte[]>> records,
         BatchLayout layout,
         SourceOptions options,
-        UnaryOperator<byte[]> toJson) {
+        UnaryOperator<byte[]> toJson, Map<ConsumerRecord<byte[], byte[]>, SonmarException> knownRefusals) {
     /** @param next the progress after {@code decoded}, with its rejections */
     void commitBatch(
             DecodedBatch decoded,
             TaskProgress next,
             ProgressRegister register,
             LogWriteService.MemoryReservation memory) {
-        Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals = new HashMap<>();
+        Map<ConsumerRecord<byte[], byte[]>, SonmarException> refusals = new HashMap<>(knownRefusals);
         DecodedBatch batch = decoded;
         while (true) {
             try {
                 register.commitRows(
                         memory.beginTransaction(),
-                        next.toBuilder().addCounts(0, refusals.size()).buildProgress(),
+                        next.toBuilder().addCounts(0, refusals.size() - knownRefusals.size()).buildProgress(),
                         List.of(
                                 new WriteCommand.Rows(layout.table(), batch.rows()),
                                 new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));

@@ -1,5 +1,7 @@
 package com.sonmar.kafka;
 
+import com.sonmar.common.error.SonmarException;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.ingest.LogWriteService;
@@ -48,6 +50,7 @@ final class RecordCopier implements AutoCloseable {
     private final @Nullable SchemaRegistry registry;
     private final UpstreamMonitor monitor;
     private final LostDeleteMonitor lostDeletes;
+private final BatchBisector bisector;
     private final ExecutorService commitThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kafka-commit").daemon().factory());
 
@@ -69,7 +72,8 @@ final class RecordCopier implements AutoCloseable {
             TaskReaders readers,
             ProgressRegister register,
             UpstreamMonitor monitor,
-            LostDeleteMonitor lostDeletes) {
+            LostDeleteMonitor lostDeletes, BatchBisector bisector) {
+this.bisector = bisector;
         this.monitor = monitor;
         this.lostDeletes = lostDeletes;
         this.task = task;
@@ -114,7 +118,8 @@ final class RecordCopier implements AutoCloseable {
             commitIdleProgress();
             return;
         }
-        BatchLayout layout = resolveLayout();
+        reader.truncateBatch(records, Math.min(records.size(), bisector.getMaxRecordCount()));
+BatchLayout layout = resolveLayout();
         if (layout.getFixedRowBytes() > fixedRowBytes) {
             reader.truncateBatch(records, 0);
             fixedRowBytes = layout.getFixedRowBytes();
@@ -168,15 +173,17 @@ final class RecordCopier implements AutoCloseable {
                 : () -> new DebeziumStage.Selection(
                         records, SnapshotState.EMPTY, new ColumnHistory.Step(ColumnHistory.EMPTY, Map.of()));
         UnaryOperator<byte[]> toJson = createJsonConverter(records);
-        while (true) {
+var commitRefusals = bisector.takeRefusals(records);
+while (true) {
             DebeziumStage.Selection selection = selectRecords.get();
             var remainder = PartialBatch.findRemainder(progress.partialBatches(), selection.records(), options);
-            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
+            var refusals = new HashMap<>(selection.columns().refusals());
+refusals.putAll(commitRefusals);
+DecodedBatch batch = DecodedBatch.tryDecodeRecords(
                     remainder.records(),
                     layout,
                     options,
-                    toJson,
-                    selection.columns().refusals());
+                    toJson, refusals);
             int acceptedCount = batch == null ? records.size() / 2 : debezium.countAcceptedRecords(records, batch);
             if (batch == null || acceptedCount < records.size()) {
                 readers.filter().clearHistory();
@@ -191,11 +198,15 @@ final class RecordCopier implements AutoCloseable {
                     .addCounts(records.size(), batch.getRejectedCount() - remainder.countedRejectionCount());
             waitForCommit(advanced);
             TaskProgress next = advanced.buildProgress();
-            BatchCommit commit = new BatchCommit(remainder.records(), layout, options, toJson);
+            BatchCommit commit = new BatchCommit(remainder.records(), layout, options, toJson, refusals);
             lastCommit = commitThread.submit(() -> {
                 try (memory) {
                     commit.commitBatch(batch, next, register, memory);
-                }
+bisector.recordCommit(records.size());
+} catch (SonmarException e) {
+bisector.recordFailure(records, !batch.rows().isEmpty(), e);
+throw e;
+}
             });
             progress = next;
             timeUpdateNanos = System.nanoTime();

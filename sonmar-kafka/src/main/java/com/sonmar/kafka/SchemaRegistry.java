@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ final class SchemaRegistry {
     private final Supplier<Optional<String>> authorization;
 
     /** A schema never changes. */
-    private final Map<Integer, Schema> schemasById = new HashMap<>();
+    private final Map<Integer, Supplier<Schema>> schemasById = new HashMap<>();
 
     private long cachedCharacterCount;
 
@@ -54,8 +54,11 @@ final class SchemaRegistry {
                 : ByteBuffer.wrap(value).getInt(1);
     }
 
-    /** Returns the schemas of {@code records} by ID, without those that do not exist. It throws if the registry cannot tell. Any thread may use the result. */
-    Map<Integer, Schema> loadSchemas(List<ConsumerRecord<byte[], byte[]>> records) {
+    /**
+     * Returns the schemas of {@code records} by ID, without those that do not exist. It throws if the registry cannot tell. The supplier of
+     * an unusable schema throws the reason for rejecting its records. Any thread may use the result.
+     */
+Map<Integer, Supplier<Schema>> loadSchemas(List<ConsumerRecord<byte[], byte[]>> records) {
         if (cachedCharacterCount > MAX_CACHED_CHARACTERS) {
             schemasById.clear();
             cachedCharacterCount = 0;
@@ -68,7 +71,7 @@ final class SchemaRegistry {
                 .collect(ImmutableMap.toImmutableMap(id -> id, id -> Objects.requireNonNull(schemasById.get(id))));
     }
 
-    private @Nullable Schema fetchSchema(int id) {
+    private @Nullable Supplier<Schema> fetchSchema(int id) {
         if (id < 0) {
             return null;
         }
@@ -83,17 +86,28 @@ final class SchemaRegistry {
             if (!reply.path("schema").isTextual()) {
                 throw createError(id, "HTTP status " + response.statusCode() + " without a schema");
             }
-            if (!reply.path("schemaType").asText("AVRO").equals("AVRO")
-                    || !reply.path("references").isEmpty()) {
-                throw createError(id, "only Avro schemas without references are supported");
-            }
             String text = reply.path("schema").asText();
-            cachedCharacterCount += text.length();
-            return new Schema.Parser().setValidateDefaults(false).parse(text);
-        } catch (IOException | AvroRuntimeException e) {
-            throw createError(id, "the reply is no valid Avro schema");
-        }
-    }
+cachedCharacterCount += text.length();
+if (!reply.path("schemaType").asText("AVRO").equals("AVRO")
+                    || !reply.path("references").isEmpty()) {
+                return createUnusableSchema(id, "only Avro schemas without references are supported"); }
+return parseSchema(id, text);
+} catch (IOException e) { throw createError(id, "the reply is not valid JSON"); } }
+
+/** Names do not affect the encoding, and registries accept some that Avro's specification forbids. */
+private static Supplier<Schema> parseSchema(int id, String text) {
+try {
+Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(text);
+return () -> schema;
+} catch (RuntimeException e) {
+// The parser reports some invalid schemas with NullPointerException or IllegalArgumentException.
+return createUnusableSchema(id, String.valueOf(e.getMessage()));
+}
+}
+
+private static Supplier<Schema> createUnusableSchema(int id, String reason) {
+return () -> { throw SqlState.FEATURE_NOT_SUPPORTED.toException("cannot use schema %d: %s", id, reason); };
+}
 
     private HttpResponse<byte[]> sendRequest(int id) {
         try {

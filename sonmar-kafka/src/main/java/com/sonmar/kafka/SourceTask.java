@@ -1,5 +1,6 @@
 package com.sonmar.kafka;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -28,7 +29,7 @@ final class SourceTask implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceTask.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-    /** After a commit has lost to a catalog change or to another gateway. */
+    /** After a commit has lost to a catalog change or to another gateway, or before a part of its batch is tried. */
     private static final Duration CONFLICT_DELAY = Duration.ofMillis(100);
 
     private static final int MIN_BATCH_BYTES = 64 << 10;
@@ -44,7 +45,9 @@ final class SourceTask implements Runnable {
     private final ProgressRegister register;
     private final UpstreamMonitor monitor;
     private final LostDeleteMonitor lostDeletes;
-    private @Nullable String stopReason;
+    private final BatchBisector bisector = new BatchBisector();
+private final StallDetector stallDetector = new StallDetector();
+private @Nullable String stopReason;
     private DebeziumStage.@Nullable AmbiguousSnapshotException ambiguousSnapshot;
 
     SourceTask(TaskId id, TaskServices services, IntSupplier gatewayTaskCount) {
@@ -71,16 +74,17 @@ final class SourceTask implements Runnable {
                 }
                 progress.ifPresent(this::runAttempt);
             } catch (RuntimeException e) {
-                if (e instanceof SonmarException failure && failure.getState() == SqlState.SERIALIZATION_FAILURE) {
-                    LOGGER.debug(
-                            "Task {} of Kafka source {} has a conflict",
+                boolean isConflict = e instanceof SonmarException failure && failure.getState() == SqlState.SERIALIZATION_FAILURE;
+if (!bisector.pollChangedBatch() && !isConflict) {
+reportFailure(formatFailure(e));
+} else if (stallDetector.recordFailure(findProgress().map(TaskProgress::offsets).orElse(Map.of()), System.nanoTime())) {
+reportFailure("the task has made no progress for more than %d seconds: %s".formatted(StallDetector.TIMEOUT.toSeconds(), formatFailure(e)));
+} else {
+LOGGER.debug("Task {} of Kafka source {} repeats its batch",
                             id.index(),
                             id.source().name(),
                             e);
-                    delay = CONFLICT_DELAY;
-                } else {
-                    reportFailure(e);
-                }
+                    delay = CONFLICT_DELAY; }
             }
         } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, delay));
     }
@@ -136,7 +140,7 @@ final class SourceTask implements Runnable {
         if (ambiguousSnapshot != null) {
             throw ambiguousSnapshot;
         }
-        try (RecordCopier copier = new RecordCopier(id, services, readers, register, monitor, lostDeletes)) {
+        try (RecordCopier copier = new RecordCopier(id, services, readers, register, monitor, lostDeletes, bisector)) {
             while (stopSignal.getCount() > 0) {
                 copier.checkUpstream();
                 copier.copyBatch();
@@ -144,10 +148,11 @@ final class SourceTask implements Runnable {
         }
     }
 
-    private void reportFailure(RuntimeException failure) {
-        String message = failure instanceof SonmarException
+    private static String formatFailure(RuntimeException failure) { return failure instanceof SonmarException
                 ? requireNonNull(failure.getMessage())
-                : Throwables.getRootCause(failure).toString();
+                : Throwables.getRootCause(failure).toString(); }
+
+private void reportFailure(String message) {
         LOGGER.warn(
                 "Task {} of Kafka source {} will restart: {}",
                 id.index(),

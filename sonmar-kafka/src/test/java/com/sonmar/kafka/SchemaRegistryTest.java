@@ -13,7 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import org.apache.avro.Schema;
+
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +35,7 @@ class SchemaRegistryTest {
                     new SourceOptions(Map.of("brokers", "127.0.0.1:1", "topic", "changes")),
                     new ClientSecrets(""));
 
-            Map<Integer, Schema> firstSchemas = registry.loadSchemas(createBatch(1));
+            var firstSchemas = registry.loadSchemas(createBatch(1));
 
             for (int schemaId = 2; schemaId < 20; schemaId++) {
                 assertThat(registry.loadSchemas(createBatch(schemaId))).containsKey(schemaId);
