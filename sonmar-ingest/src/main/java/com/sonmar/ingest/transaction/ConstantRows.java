@@ -34,7 +34,7 @@ final class ConstantRows {
     /** Null for an INSERT. */
     private final @Nullable HashingInputStream input;
 
-    private long rowsHash;
+    private WriteDigest rowsDigest = WriteDigest.EMPTY;
     private @Nullable HashCode requestDigest;
 
     /** {@code hasLegacyKey} is whether a {@link LegacyWrite} has the write's key, and so a digest by SHA-256. */
@@ -54,7 +54,7 @@ final class ConstantRows {
             WriteMemoryPool.Reservation memory) {
         Consumer<InputRows> output = rows -> {
             if (input == null || hasKey()) {
-                rowsHash = WriteDigest.combineRows(rowsHash, rows);
+                rowsDigest = rowsDigest.appendRows(rows);
             }
             sink.accept(rows);
         };
@@ -79,7 +79,7 @@ final class ConstantRows {
         }
     }
 
-    /** Returns the digest of what the client sent, or null for an INSERT without a key or SQL text, which its rows identify. */
+    /** Returns the digest of what the client sent, or null for an INSERT without SQL text, which its rows identify. */
     @Nullable
     HashCode findRequestDigest() {
         if (requestDigest != null) {
@@ -99,7 +99,7 @@ final class ConstantRows {
                     .putBytes(requireNonNull(input).hash().asBytes())
                     .putUnencodedChars(formatName)
                     .hash();
-        } else if (statement != null && hasKey()) {
+        } else if (statement != null) {
             requestDigest = statement.get();
         }
         return requestDigest;
@@ -107,8 +107,8 @@ final class ConstantRows {
 
     /** {@code key} is that of this write. Unless it belongs to the table, the digest covers the table's name. */
     WriteDigest getDigest(@Nullable IdempotencyKey key) {
-        long requestHash = findRequestDigest() instanceof HashCode digest ? digest.asLong() : rowsHash;
-        WriteDigest digest = new WriteDigest(requestHash, input == null || hasKey() ? rowsHash : requestHash);
+        long requestHash = findRequestDigest() instanceof HashCode digest ? digest.asLong() : rowsDigest.rows();
+        WriteDigest digest = input == null || hasKey() ? rowsDigest.withRequest(requestHash) : WriteDigest.of(requestHash);
         return key == null || key.isUnique()
                 ? digest.appendText(Schema.replaceTemporaryNames(command.table().name()))
                 : digest;

@@ -1,5 +1,11 @@
 package com.sonmar.ingest.transaction;
 
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Iterators;
+import java.util.OptionalLong;
+import java.util.Iterator;
+import java.util.Collections;
+import java.util.ArrayList;
 import com.sonmar.common.codec.Varints;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
@@ -17,6 +23,8 @@ import java.util.stream.Stream;
  * @param keyedDigest of the write that took the key, whose row count is {@code keyedRowCount}
  * @param contentVersion that of the commit
  * @param tableIds the tables that have received rows
+ * @param requestDigests the low bits of {@link WriteDigest#request}, for the first writes
+ * @param rowCounts those of all writes
  * @param deletes the DELETE statements that have preceded its loads
  */
 record RecordedOutcome(
@@ -25,43 +33,68 @@ record RecordedOutcome(
         long keyedRowCount,
         long contentVersion,
         List<Long> tableIds,
-        List<Write> writes,
+        List<Integer> requestDigests, List<Long> rowCounts,
         List<Delete> deletes) {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
 
-    /** @param requestDigest the low bits of {@link WriteDigest#request} */
-    record Write(int requestDigest, long rowCount) {}
+/** The number of first writes whose digests are recorded, so that the outcome of any transaction fits in its commit request. */
+static final int MAX_WRITE_DIGEST_COUNT = 1 << 16;
+
+    
 
     record Delete(long digest, long executionId) {}
 
     static RecordedOutcome decode(byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (buffer.get() != FORMAT_VERSION) {
+        byte version = buffer.get();
+if (version < 1 || version > FORMAT_VERSION) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "an idempotency key was recorded in format version %d; expected %d", bytes[0], FORMAT_VERSION);
+                    "an idempotency key was recorded in format version %d; expected 1 to %d", version, FORMAT_VERSION);
         }
-        return new RecordedOutcome(
-                new WriteDigest(buffer.getLong(), buffer.getLong()),
-                new WriteDigest(buffer.getLong(), buffer.getLong()),
-                Varints.readUnsigned(buffer),
-                Varints.readUnsigned(buffer),
-                readList(buffer, () -> Varints.readUnsigned(buffer)),
-                readList(buffer, () -> new Write(buffer.getInt(), Varints.readUnsigned(buffer))),
-                readList(buffer, () -> new Delete(buffer.getLong(), buffer.getLong())));
-    }
+Supplier<WriteDigest> readDigest = () -> new WriteDigest(buffer.getLong(), buffer.getLong(), version == 1 ? 0 : buffer.getLong());
+WriteDigest digest = readDigest.get();
+WriteDigest keyedDigest = readDigest.get();
+long keyedRowCount = Varints.readUnsigned(buffer);
+long contentVersion = Varints.readUnsigned(buffer);
+List<Long> tableIds = readList(buffer, () -> Varints.readUnsigned(buffer));
+List<Long> rowCounts = new ArrayList<>();
+List<Integer> requestDigests = readList(buffer, () -> {
+int requestDigest = buffer.getInt();
+rowCounts.add(Varints.readUnsigned(buffer));
+return requestDigest;
+});
+List<Delete> deletes = readList(buffer, () -> new Delete(buffer.getLong(), buffer.getLong()));
+while (buffer.hasRemaining()) {
+rowCounts.addAll(Collections.nCopies(Math.toIntExact(Varints.readUnsigned(buffer)), Varints.readUnsigned(buffer)));
+}
+return new RecordedOutcome(digest, keyedDigest, keyedRowCount, contentVersion, tableIds, requestDigests, rowCounts, deletes);
+}
 
-    byte[] encode() {
-        ByteBuffer buffer =
-                ByteBuffer.allocate(2 * Varints.MAX_BYTES * (5 + tableIds.size() + writes.size() + deletes.size()));
-        buffer.put(FORMAT_VERSION).putLong(digest.request()).putLong(digest.rows());
-        buffer.putLong(keyedDigest.request()).putLong(keyedDigest.rows());
-        Varints.writeUnsigned(buffer, keyedRowCount);
-        Varints.writeUnsigned(buffer, contentVersion);
-        writeList(buffer, tableIds, tableId -> Varints.writeUnsigned(buffer, tableId));
-        writeList(
-                buffer, writes, write -> Varints.writeUnsigned(buffer.putInt(write.requestDigest()), write.rowCount()));
+/** Returns the row count of the write with {@code index}, unless that is known to have had another digest than {@code writeDigest}. */
+OptionalLong findRowCount(int index, WriteDigest writeDigest) {
+return index < rowCounts.size() && (index >= requestDigests.size() || requestDigests.get(index) == (int) writeDigest.request())
+ ? OptionalLong.of(rowCounts.get(index)) : OptionalLong.empty();
+}
+
+byte[] encode() {
+ByteBuffer buffer = ByteBuffer.allocate(2 * Varints.MAX_BYTES * (6 + tableIds.size() + rowCounts.size() + deletes.size()));
+buffer.put(FORMAT_VERSION);
+Stream.of(digest, keyedDigest).forEach(value -> buffer.putLong(value.request()).putLong(value.rows()).putLong(value.representation()));
+Varints.writeUnsigned(buffer, keyedRowCount);
+Varints.writeUnsigned(buffer, contentVersion);
+writeList(buffer, tableIds, tableId -> Varints.writeUnsigned(buffer, tableId));
+Iterator<Long> remainingCounts = rowCounts.iterator();
+writeList(buffer, requestDigests, requestDigest -> Varints.writeUnsigned(buffer.putInt(requestDigest), remainingCounts.next()));
         writeList(buffer, deletes, delete -> buffer.putLong(delete.digest()).putLong(delete.executionId()));
-        return Arrays.copyOf(buffer.array(), buffer.position());
+PeekingIterator<Long> furtherCounts = Iterators.peekingIterator(remainingCounts);
+while (furtherCounts.hasNext()) {
+long rowCount = furtherCounts.next();
+int runLength = 1;
+for (; furtherCounts.hasNext() && furtherCounts.peek() == rowCount; furtherCounts.next()) { runLength++; }
+Varints.writeUnsigned(buffer, runLength);
+Varints.writeUnsigned(buffer, rowCount);
+}
+return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
     private static <T> List<T> readList(ByteBuffer buffer, Supplier<T> readElement) {

@@ -142,11 +142,7 @@ final class StatementHistory {
                 && own.keyedDigest().request() == digest.request()) {
             return OptionalLong.of(own.keyedRowCount());
         }
-        List<RecordedOutcome.Write> recorded =
-                isKnownRetry() ? knownOutcomes.firstEntry().getValue().writes() : List.of();
-        return writes.size() < recorded.size() && recorded.get(writes.size()).requestDigest() == (int) digest.request()
-                ? OptionalLong.of(recorded.get(writes.size()).rowCount())
-                : OptionalLong.empty();
+        return isKnownRetry() ? knownOutcomes.firstEntry().getValue().findRowCount(writes.size(), digest) : OptionalLong.empty();
     }
 
     /** Throws if two writes have one key. Either could be a retry of the other. */
@@ -164,10 +160,7 @@ final class StatementHistory {
     /** Returns the outcome to record under each log key. */
     Map<String, byte[]> encodeOutcomes(long contentVersion, List<Long> tableIds, List<Long> rowCounts) {
         WriteDigest digest = computeDigest();
-        List<RecordedOutcome.Write> recordedWrites = IntStream.range(0, writes.size())
-                .mapToObj(index -> new RecordedOutcome.Write(
-                        (int) writes.get(index).digest().request(), rowCounts.get(index)))
-                .toList();
+        List<Integer> requestDigests = writes.stream().limit(RecordedOutcome.MAX_WRITE_DIGEST_COUNT).map(write -> (int) write.digest().request()).toList();
         Map<String, byte[]> outcomesByKey = new LinkedHashMap<>();
         int index = 0;
         for (IdempotencyKey key : keys) {
@@ -184,7 +177,7 @@ final class StatementHistory {
                                     .filter(tableId ->
                                             isFirst || tableId == key.table().id())
                                     .toList(),
-                            isFirst ? recordedWrites : List.of(),
+                            isFirst ? requestDigests : List.of(), isFirst ? rowCounts : List.of(),
                             listDeletes(isFirst ? keys : List.of(key)))
                     .encode();
             key.listLogKeys().forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
@@ -206,9 +199,9 @@ final class StatementHistory {
                 .toList();
         RecordedOutcome first = knownOutcomes.firstEntry().getValue();
         List<Long> rowCounts;
-        if (first.digest().matches(computeDigest()) && first.writes().size() == writes.size()) {
+        if (first.digest().matches(computeDigest()) && first.rowCounts().size() == writes.size()) {
             rowCounts =
-                    first.writes().stream().map(RecordedOutcome.Write::rowCount).toList();
+                    first.rowCounts();
         } else if (!hasSchemaChange && writes.stream().allMatch(this::isKeyedDuplicate)) {
             rowCounts = knownOutcomes.values().stream()
                     .map(RecordedOutcome::keyedRowCount)

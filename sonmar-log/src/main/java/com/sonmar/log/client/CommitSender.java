@@ -45,7 +45,7 @@ final class CommitSender {
     /** It is thread-safe. */
     CompletableFuture<CommitResult> commit(CommitRequest request) {
         request.parts().forEach(part -> Objects.checkIndex(part.shard(), context.getCommitShard()));
-        byte[] proposal = Proposal.ofRequest(request).encode();
+        byte[] proposal = Proposal.ofRequest(request).encodeWithin(LogClient.MAX_PAYLOAD_BYTES);
         if (proposal.length > LogClient.MAX_PAYLOAD_BYTES) {
             return CompletableFuture.completedFuture(new CommitResult.Refused(
                     RefusalReason.TOO_LARGE,
