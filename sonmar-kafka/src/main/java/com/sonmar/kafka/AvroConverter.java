@@ -1,7 +1,5 @@
 package com.sonmar.kafka;
 
-import java.util.function.Supplier;
-import java.nio.ByteOrder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -28,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -40,7 +40,7 @@ final class AvroConverter {
     private static final JsonFactory JSON = new JsonFactory();
     private static final int MAX_DEPTH = 200;
     private static final int MAX_DECIMAL_BYTES = 512;
-private static final int MAX_PLAIN_SCALE = 100;
+    private static final int MAX_PLAIN_SCALE = 100;
 
     private final BinaryDecoder input;
     private final int inputLength;
@@ -86,8 +86,18 @@ private static final int MAX_PLAIN_SCALE = 100;
             case BOOLEAN -> output.writeBoolean(input.readBoolean());
             case INT -> convertInteger(schema, input.readInt());
             case LONG -> convertInteger(schema, input.readLong());
-            case FLOAT -> { float value = input.readFloat(); if (!tryWriteLargeInteger(value)) { output.writeNumber(value); } }
-case DOUBLE -> { double value = input.readDouble(); if (!tryWriteLargeInteger(value)) { output.writeNumber(value); } }
+            case FLOAT -> {
+                float value = input.readFloat();
+                if (!tryWriteLargeInteger(value)) {
+                    output.writeNumber(value);
+                }
+            }
+            case DOUBLE -> {
+                double value = input.readDouble();
+                if (!tryWriteLargeInteger(value)) {
+                    output.writeNumber(value);
+                }
+            }
             case STRING -> output.writeString(readString());
             case BYTES -> convertBytes(schema, readBytes(input.readLong()));
             case FIXED -> convertBytes(schema, readBytes(schema.getFixedSize()));
@@ -130,57 +140,66 @@ case DOUBLE -> { double value = input.readDouble(); if (!tryWriteLargeInteger(va
     }
 
     /** From 10^7 on, Java writes an exponent, which no integer column accepts, and omits digits of the exact value. */
-private boolean tryWriteLargeInteger(double value) throws IOException {
-boolean isLargeInteger = Math.abs(value) >= 1e7 && Math.abs(value) < 0x1p63 && value == Math.rint(value);
-if (isLargeInteger) { output.writeNumber((long) value); }
-return isLargeInteger;
-}
+    private boolean tryWriteLargeInteger(double value) throws IOException {
+        boolean isLargeInteger = Math.abs(value) >= 1e7 && Math.abs(value) < 0x1p63 && value == Math.rint(value);
+        if (isLargeInteger) {
+            output.writeNumber((long) value);
+        }
+        return isLargeInteger;
+    }
 
-private void convertInteger(Schema schema, long value) throws IOException {
+    private void convertInteger(Schema schema, long value) throws IOException {
         String typeName = schema.getLogicalType() instanceof LogicalType type ? type.getName() : "";
         ChronoUnit unit = typeName.endsWith("-millis")
                 ? ChronoUnit.MILLIS
                 : typeName.endsWith("-micros") ? ChronoUnit.MICROS : ChronoUnit.NANOS;
         if (typeName.equals("date")) {
             output.writeString(LocalDate.ofEpochDay(value).toString());
-        } else if (typeName.startsWith("time-") && value >= 0 && value < ChronoUnit.DAYS.getDuration().dividedBy(unit.getDuration())) {
+        } else if (typeName.startsWith("time-")
+                && value >= 0
+                && value < ChronoUnit.DAYS.getDuration().dividedBy(unit.getDuration())) {
             output.writeString(
                     LocalTime.ofNanoOfDay(Duration.of(value, unit).toNanos()).format(DateTimeFormatter.ISO_LOCAL_TIME));
         } else if (typeName.startsWith("timestamp-")) {
             output.writeString(Instant.EPOCH.plus(value, unit).toString());
         } else if (typeName.startsWith("local-timestamp-")) {
-            output.writeString(LocalDate.EPOCH.atStartOfDay().plus(value, unit).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
+            output.writeString(
+                    LocalDate.EPOCH.atStartOfDay().plus(value, unit).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME));
         } else {
             output.writeNumber(value);
         }
     }
 
     private void writeDecimal(byte[] unscaledValue, int scale) throws IOException {
-checkArgument(unscaledValue.length <= MAX_DECIMAL_BYTES, "a decimal has %s bytes", unscaledValue.length);
-BigDecimal decimal = new BigDecimal(new BigInteger(unscaledValue), scale);
-output.writeNumber(Math.absExact(scale) <= MAX_PLAIN_SCALE ? decimal.toPlainString() : decimal.toString());
-}
+        checkArgument(unscaledValue.length <= MAX_DECIMAL_BYTES, "a decimal has %s bytes", unscaledValue.length);
+        BigDecimal decimal = new BigDecimal(new BigInteger(unscaledValue), scale);
+        output.writeNumber(Math.absExact(scale) <= MAX_PLAIN_SCALE ? decimal.toPlainString() : decimal.toString());
+    }
 
-private void convertBigDecimal(byte[] value) throws IOException {
-BinaryDecoder fields = DecoderFactory.get().binaryDecoder(value, null);
-long length = fields.readLong();
-checkArgument(length >= 0 && length <= value.length, "a decimal has the length %s", length);
-byte[] unscaledValue = new byte[(int) length];
-fields.readFixed(unscaledValue);
-writeDecimal(unscaledValue, fields.readInt());
-}
+    private void convertBigDecimal(byte[] value) throws IOException {
+        BinaryDecoder fields = DecoderFactory.get().binaryDecoder(value, null);
+        long length = fields.readLong();
+        checkArgument(length >= 0 && length <= value.length, "a decimal has the length %s", length);
+        byte[] unscaledValue = new byte[(int) length];
+        fields.readFixed(unscaledValue);
+        writeDecimal(unscaledValue, fields.readInt());
+    }
 
-/** A duration has months, days and milliseconds, each an unsigned integer. */
-private void convertDuration(byte[] value) throws IOException {
-ByteBuffer fields = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
-output.writeString("%s mons %s days %s milliseconds".formatted(Integer.toUnsignedString(fields.getInt()), Integer.toUnsignedString(fields.getInt()), Integer.toUnsignedString(fields.getInt())));
-}
+    /** A duration has months, days and milliseconds, each an unsigned integer. */
+    private void convertDuration(byte[] value) throws IOException {
+        ByteBuffer fields = ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN);
+        output.writeString("%s mons %s days %s milliseconds"
+                .formatted(
+                        Integer.toUnsignedString(fields.getInt()),
+                        Integer.toUnsignedString(fields.getInt()),
+                        Integer.toUnsignedString(fields.getInt())));
+    }
 
     private void convertBytes(Schema schema, byte[] value) throws IOException {
         switch (schema.getLogicalType()) {
             case LogicalTypes.Decimal decimal -> writeDecimal(value, decimal.getScale());
-case LogicalTypes.BigDecimal _ -> convertBigDecimal(value);
-case LogicalTypes.Duration _ -> convertDuration(value);
+            case LogicalTypes.BigDecimal _ -> convertBigDecimal(value);
+            case LogicalTypes.Duration _ -> convertDuration(value);
             case LogicalTypes.Uuid _ ->
                 output.writeString(new UUID(
                                 ByteBuffer.wrap(value).getLong(),

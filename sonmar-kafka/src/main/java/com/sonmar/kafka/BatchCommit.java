@@ -18,7 +18,8 @@ record BatchCommit(
         List<ConsumerRecord<byte[], byte[]>> records,
         BatchLayout layout,
         SourceOptions options,
-        UnaryOperator<byte[]> toJson, Map<ConsumerRecord<byte[], byte[]>, SonmarException> knownRefusals) {
+        UnaryOperator<byte[]> toJson,
+        Map<ConsumerRecord<byte[], byte[]>, SonmarException> knownRefusals) {
     /** @param next the progress after {@code decoded}, with its rejections */
     void commitBatch(
             DecodedBatch decoded,
@@ -31,7 +32,9 @@ record BatchCommit(
             try {
                 register.commitRows(
                         memory.beginTransaction(),
-                        next.toBuilder().addCounts(0, refusals.size() - knownRefusals.size()).buildProgress(),
+                        next.toBuilder()
+                                .addCounts(0, refusals.size() - knownRefusals.size())
+                                .buildProgress(),
                         List.of(
                                 new WriteCommand.Rows(layout.table(), batch.rows()),
                                 new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));

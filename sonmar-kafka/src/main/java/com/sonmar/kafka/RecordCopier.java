@@ -1,9 +1,8 @@
 package com.sonmar.kafka;
 
-import com.sonmar.common.error.SonmarException;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.kafka.client.BoundedConsumer;
@@ -16,6 +15,7 @@ import com.sonmar.kafka.debezium.check.TableIdentity;
 import com.sonmar.kafka.debezium.check.UpstreamMonitor;
 import com.sonmar.metadata.Catalog;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +50,7 @@ final class RecordCopier implements AutoCloseable {
     private final @Nullable SchemaRegistry registry;
     private final UpstreamMonitor monitor;
     private final LostDeleteMonitor lostDeletes;
-private final BatchBisector bisector;
+    private final BatchBisector bisector;
     private final ExecutorService commitThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("kafka-commit").daemon().factory());
 
@@ -72,8 +72,9 @@ private final BatchBisector bisector;
             TaskReaders readers,
             ProgressRegister register,
             UpstreamMonitor monitor,
-            LostDeleteMonitor lostDeletes, BatchBisector bisector) {
-this.bisector = bisector;
+            LostDeleteMonitor lostDeletes,
+            BatchBisector bisector) {
+        this.bisector = bisector;
         this.monitor = monitor;
         this.lostDeletes = lostDeletes;
         this.task = task;
@@ -119,7 +120,7 @@ this.bisector = bisector;
             return;
         }
         reader.truncateBatch(records, Math.min(records.size(), bisector.getMaxRecordCount()));
-BatchLayout layout = resolveLayout();
+        BatchLayout layout = resolveLayout();
         if (layout.getFixedRowBytes() > fixedRowBytes) {
             reader.truncateBatch(records, 0);
             fixedRowBytes = layout.getFixedRowBytes();
@@ -173,17 +174,13 @@ BatchLayout layout = resolveLayout();
                 : () -> new DebeziumStage.Selection(
                         records, SnapshotState.EMPTY, new ColumnHistory.Step(ColumnHistory.EMPTY, Map.of()));
         UnaryOperator<byte[]> toJson = createJsonConverter(records);
-var commitRefusals = bisector.takeRefusals(records);
-while (true) {
+        var commitRefusals = bisector.takeRefusals(records);
+        while (true) {
             DebeziumStage.Selection selection = selectRecords.get();
             var remainder = PartialBatch.findRemainder(progress.partialBatches(), selection.records(), options);
             var refusals = new HashMap<>(selection.columns().refusals());
-refusals.putAll(commitRefusals);
-DecodedBatch batch = DecodedBatch.tryDecodeRecords(
-                    remainder.records(),
-                    layout,
-                    options,
-                    toJson, refusals);
+            refusals.putAll(commitRefusals);
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(remainder.records(), layout, options, toJson, refusals);
             int acceptedCount = batch == null ? records.size() / 2 : debezium.countAcceptedRecords(records, batch);
             if (batch == null || acceptedCount < records.size()) {
                 readers.filter().clearHistory();
@@ -202,11 +199,11 @@ DecodedBatch batch = DecodedBatch.tryDecodeRecords(
             lastCommit = commitThread.submit(() -> {
                 try (memory) {
                     commit.commitBatch(batch, next, register, memory);
-bisector.recordCommit(records.size());
-} catch (SonmarException e) {
-bisector.recordFailure(records, !batch.rows().isEmpty(), e);
-throw e;
-}
+                    bisector.recordCommit(records.size());
+                } catch (SonmarException e) {
+                    bisector.recordFailure(records, !batch.rows().isEmpty(), e);
+                    throw e;
+                }
             });
             progress = next;
             timeUpdateNanos = System.nanoTime();

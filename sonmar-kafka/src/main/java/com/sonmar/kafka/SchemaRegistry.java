@@ -58,7 +58,7 @@ final class SchemaRegistry {
      * Returns the schemas of {@code records} by ID, without those that do not exist. It throws if the registry cannot tell. The supplier of
      * an unusable schema throws the reason for rejecting its records. Any thread may use the result.
      */
-Map<Integer, Supplier<Schema>> loadSchemas(List<ConsumerRecord<byte[], byte[]>> records) {
+    Map<Integer, Supplier<Schema>> loadSchemas(List<ConsumerRecord<byte[], byte[]>> records) {
         if (cachedCharacterCount > MAX_CACHED_CHARACTERS) {
             schemasById.clear();
             cachedCharacterCount = 0;
@@ -87,27 +87,35 @@ Map<Integer, Supplier<Schema>> loadSchemas(List<ConsumerRecord<byte[], byte[]>> 
                 throw createError(id, "HTTP status " + response.statusCode() + " without a schema");
             }
             String text = reply.path("schema").asText();
-cachedCharacterCount += text.length();
-if (!reply.path("schemaType").asText("AVRO").equals("AVRO")
+            cachedCharacterCount += text.length();
+            if (!reply.path("schemaType").asText("AVRO").equals("AVRO")
                     || !reply.path("references").isEmpty()) {
-                return createUnusableSchema(id, "only Avro schemas without references are supported"); }
-return parseSchema(id, text);
-} catch (IOException e) { throw createError(id, "the reply is not valid JSON"); } }
+                return createUnusableSchema(id, "only Avro schemas without references are supported");
+            }
+            return parseSchema(id, text);
+        } catch (IOException e) {
+            throw createError(id, "the reply is not valid JSON");
+        }
+    }
 
-/** Names do not affect the encoding, and registries accept some that Avro's specification forbids. */
-private static Supplier<Schema> parseSchema(int id, String text) {
-try {
-Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false).parse(text);
-return () -> schema;
-} catch (RuntimeException e) {
-// The parser reports some invalid schemas with NullPointerException or IllegalArgumentException.
-return createUnusableSchema(id, String.valueOf(e.getMessage()));
-}
-}
+    /** Names do not affect the encoding, and registries accept some that Avro's specification forbids. */
+    private static Supplier<Schema> parseSchema(int id, String text) {
+        try {
+            Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
+                    .setValidateDefaults(false)
+                    .parse(text);
+            return () -> schema;
+        } catch (RuntimeException e) {
+            // The parser reports some invalid schemas with NullPointerException or IllegalArgumentException.
+            return createUnusableSchema(id, String.valueOf(e.getMessage()));
+        }
+    }
 
-private static Supplier<Schema> createUnusableSchema(int id, String reason) {
-return () -> { throw SqlState.FEATURE_NOT_SUPPORTED.toException("cannot use schema %d: %s", id, reason); };
-}
+    private static Supplier<Schema> createUnusableSchema(int id, String reason) {
+        return () -> {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("cannot use schema %d: %s", id, reason);
+        };
+    }
 
     private HttpResponse<byte[]> sendRequest(int id) {
         try {

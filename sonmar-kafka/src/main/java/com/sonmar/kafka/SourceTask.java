@@ -1,6 +1,5 @@
 package com.sonmar.kafka;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -17,6 +16,7 @@ import com.sonmar.kafka.client.SourceStoppedException;
 import com.sonmar.kafka.debezium.check.UpstreamCheck;
 import com.sonmar.kafka.debezium.check.UpstreamMonitor;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.IntSupplier;
@@ -46,8 +46,8 @@ final class SourceTask implements Runnable {
     private final UpstreamMonitor monitor;
     private final LostDeleteMonitor lostDeletes;
     private final BatchBisector bisector = new BatchBisector();
-private final StallDetector stallDetector = new StallDetector();
-private @Nullable String stopReason;
+    private final StallDetector stallDetector = new StallDetector();
+    private @Nullable String stopReason;
     private DebeziumStage.@Nullable AmbiguousSnapshotException ambiguousSnapshot;
 
     SourceTask(TaskId id, TaskServices services, IntSupplier gatewayTaskCount) {
@@ -74,17 +74,22 @@ private @Nullable String stopReason;
                 }
                 progress.ifPresent(this::runAttempt);
             } catch (RuntimeException e) {
-                boolean isConflict = e instanceof SonmarException failure && failure.getState() == SqlState.SERIALIZATION_FAILURE;
-if (!bisector.pollChangedBatch() && !isConflict) {
-reportFailure(formatFailure(e));
-} else if (stallDetector.recordFailure(findProgress().map(TaskProgress::offsets).orElse(Map.of()), System.nanoTime())) {
-reportFailure("the task has made no progress for more than %d seconds: %s".formatted(StallDetector.TIMEOUT.toSeconds(), formatFailure(e)));
-} else {
-LOGGER.debug("Task {} of Kafka source {} repeats its batch",
+                boolean isConflict =
+                        e instanceof SonmarException failure && failure.getState() == SqlState.SERIALIZATION_FAILURE;
+                if (!bisector.pollChangedBatch() && !isConflict) {
+                    reportFailure(formatFailure(e));
+                } else if (stallDetector.recordFailure(
+                        findProgress().map(TaskProgress::offsets).orElse(Map.of()), System.nanoTime())) {
+                    reportFailure("the task has made no progress for more than %d seconds: %s"
+                            .formatted(StallDetector.TIMEOUT.toSeconds(), formatFailure(e)));
+                } else {
+                    LOGGER.debug(
+                            "Task {} of Kafka source {} repeats its batch",
                             id.index(),
                             id.source().name(),
                             e);
-                    delay = CONFLICT_DELAY; }
+                    delay = CONFLICT_DELAY;
+                }
             }
         } while (!Uninterruptibles.awaitUninterruptibly(stopSignal, delay));
     }
@@ -148,11 +153,13 @@ LOGGER.debug("Task {} of Kafka source {} repeats its batch",
         }
     }
 
-    private static String formatFailure(RuntimeException failure) { return failure instanceof SonmarException
+    private static String formatFailure(RuntimeException failure) {
+        return failure instanceof SonmarException
                 ? requireNonNull(failure.getMessage())
-                : Throwables.getRootCause(failure).toString(); }
+                : Throwables.getRootCause(failure).toString();
+    }
 
-private void reportFailure(String message) {
+    private void reportFailure(String message) {
         LOGGER.warn(
                 "Task {} of Kafka source {} will restart: {}",
                 id.index(),

@@ -55,6 +55,13 @@ public final class DateTimeParser {
         return new DateTimeParser(kind, text, zone, nowMicros).parseText();
     }
 
+    /** Returns the zone that {@code text} names, or null. It throws if that is no valid value of {@code kind}. */
+    public static @Nullable SqlTimeZone findZone(TypeKind kind, String text) {
+        DateTimeParser parser = new DateTimeParser(kind, text, SqlTimeZone.UTC, OptionalLong.empty());
+        parser.parseText();
+        return parser.explicitZone;
+    }
+
     /** Returns the index of the element of {@code names} that {@code word} spells or abbreviates, or -1. */
     static int findName(List<String> names, String word) {
         boolean isAbbreviation = word.length() == 3

@@ -23,11 +23,9 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +44,6 @@ final class RowAssembler {
     private static final byte[] DELETE_OPERATION = "delete".getBytes(StandardCharsets.UTF_8);
     private static final byte[] UPDATE_OPERATION = "update".getBytes(StandardCharsets.UTF_8);
 
-    /** Any word but a month or a weekday, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
-    private static final Pattern PREFIXED_OFFSET = Pattern.compile(
-            "(?i)(?<![a-z]|etc/)(?!(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+-)[a-z]++[+-][0:]*+[1-9]");
-
     private static final int MAX_BATCH_BYTES = 2 << 20;
     private static final int INITIAL_CAPACITY = 16;
     /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
@@ -61,6 +55,7 @@ final class RowAssembler {
     private final TableDefinition table;
     private final DataType[] types;
     private final TextFormat textFormat;
+    private final TimeZoneCheck zoneCheck;
     private final Map<String, Integer> fieldsByName = new HashMap<>();
     private final VectorBuilder[] builders;
     private final LongConsumer reserveMemory;
@@ -101,6 +96,7 @@ final class RowAssembler {
                 INITIAL_CAPACITY,
                 Batch.TARGET_ROW_COUNT);
         this.textFormat = new TextFormat(timeZone);
+        this.zoneCheck = new TimeZoneCheck(timeZone);
         this.builders = new VectorBuilder[types.length];
         this.lastNullRows = new long[types.length];
         fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
@@ -208,7 +204,7 @@ final class RowAssembler {
         }
     }
 
-    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style, and a zone such as GMT+1. */
+    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style, and what {@link TimeZoneCheck} finds. */
     void appendUnambiguousText(int field, byte[] data, int start, int end) {
         if (field != OPERATION_FIELD && hasDate(types[field]) && startsWithDayOrMonth(data, start, end)) {
             throw toValueError(
@@ -217,12 +213,9 @@ final class RowAssembler {
                     Utf8.decode(data, start, end),
                     "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
         }
-        if (field != OPERATION_FIELD && hasTimeZone(types[field]) && hasPrefixedOffset(data, start, end)) {
-            throw toValueError(
-                    SqlState.INVALID_DATETIME_FORMAT,
-                    field,
-                    Utf8.decode(data, start, end),
-                    "an offset after a zone's name is east of UTC for Java and JavaScript, but west of it for POSIX; write only the offset, as in +01:00");
+        if (field != OPERATION_FIELD
+                && zoneCheck.findProblem(types[field], data, start, end) instanceof String problem) {
+            throw toValueError(SqlState.INVALID_DATETIME_FORMAT, field, Utf8.decode(data, start, end), problem);
         }
         appendText(field, data, start, end);
     }
@@ -413,19 +406,6 @@ final class RowAssembler {
 
     private static boolean hasDate(DataType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
-    }
-
-    private static boolean hasTimeZone(DataType type) {
-        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
-    }
-
-    private static boolean hasPrefixedOffset(byte[] data, int start, int end) {
-        for (int index = start + 1; index < end; index++) {
-            if ((data[index] == '+' || data[index] == '-') && data[index - 1] >= 'A') {
-                return PREFIXED_OFFSET.matcher(Utf8.decode(data, start, end)).find();
-            }
-        }
-        return false;
     }
 
     /** Returns whether the text starts with one or two digits, a separator and another digit. */

@@ -108,7 +108,8 @@ final class ConstantRows {
     /** {@code key} is that of this write. Unless it belongs to the table, the digest covers the table's name. */
     WriteDigest getDigest(@Nullable IdempotencyKey key) {
         long requestHash = findRequestDigest() instanceof HashCode digest ? digest.asLong() : rowsDigest.rows();
-        WriteDigest digest = input == null || hasKey() ? rowsDigest.withRequest(requestHash) : WriteDigest.of(requestHash);
+        WriteDigest digest =
+                input == null || hasKey() ? rowsDigest.withRequest(requestHash) : WriteDigest.of(requestHash);
         return key == null || key.isUnique()
                 ? digest.appendText(Schema.replaceTemporaryNames(command.table().name()))
                 : digest;

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +141,9 @@ final class StatementHistory {
                 && own.keyedDigest().request() == digest.request()) {
             return OptionalLong.of(own.keyedRowCount());
         }
-        return isKnownRetry() ? knownOutcomes.firstEntry().getValue().findRowCount(writes.size(), digest) : OptionalLong.empty();
+        return isKnownRetry()
+                ? knownOutcomes.firstEntry().getValue().findRowCount(writes.size(), digest)
+                : OptionalLong.empty();
     }
 
     /** Throws if two writes have one key. Either could be a retry of the other. */
@@ -160,7 +161,10 @@ final class StatementHistory {
     /** Returns the outcome to record under each log key. */
     Map<String, byte[]> encodeOutcomes(long contentVersion, List<Long> tableIds, List<Long> rowCounts) {
         WriteDigest digest = computeDigest();
-        List<Integer> requestDigests = writes.stream().limit(RecordedOutcome.MAX_WRITE_DIGEST_COUNT).map(write -> (int) write.digest().request()).toList();
+        List<Integer> requestDigests = writes.stream()
+                .limit(RecordedOutcome.MAX_WRITE_DIGEST_COUNT)
+                .map(write -> (int) write.digest().request())
+                .toList();
         Map<String, byte[]> outcomesByKey = new LinkedHashMap<>();
         int index = 0;
         for (IdempotencyKey key : keys) {
@@ -177,7 +181,8 @@ final class StatementHistory {
                                     .filter(tableId ->
                                             isFirst || tableId == key.table().id())
                                     .toList(),
-                            isFirst ? requestDigests : List.of(), isFirst ? rowCounts : List.of(),
+                            isFirst ? requestDigests : List.of(),
+                            isFirst ? rowCounts : List.of(),
                             listDeletes(isFirst ? keys : List.of(key)))
                     .encode();
             key.listLogKeys().forEach(logKey -> outcomesByKey.putIfAbsent(logKey, outcome));
@@ -200,8 +205,7 @@ final class StatementHistory {
         RecordedOutcome first = knownOutcomes.firstEntry().getValue();
         List<Long> rowCounts;
         if (first.digest().matches(computeDigest()) && first.rowCounts().size() == writes.size()) {
-            rowCounts =
-                    first.rowCounts();
+            rowCounts = first.rowCounts();
         } else if (!hasSchemaChange && writes.stream().allMatch(this::isKeyedDuplicate)) {
             rowCounts = knownOutcomes.values().stream()
                     .map(RecordedOutcome::keyedRowCount)

@@ -1,19 +1,19 @@
 package com.sonmar.ingest.transaction;
 
-import com.sonmar.common.batch.ObjectVector;
-import com.sonmar.common.batch.DoubleVector;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.type.Interval;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.math.BigDecimal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.type.Interval;
 import com.sonmar.ingest.format.InputRows;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a write, or a sequence of them, in two ways. A retry must match in one. The values are stored.
@@ -34,47 +34,58 @@ record WriteDigest(long request, long rows, long representation) {
     }
 
     /** Returns the digest of these rows, followed by {@code input}. It does not depend on batch boundaries. */
-WriteDigest appendRows(InputRows input) {
-long[] representationHashes = hashRepresentations(input.rows());
-long combinedRepresentation = representation;
+    WriteDigest appendRows(InputRows input) {
+        long[] representationHashes = hashRepresentations(input.rows());
+        long combinedRepresentation = representation;
         long[] rowHashes =
                 VectorHashes.hashRows(input.rows().columns(), input.rows().rowCount());
         long combined = rows;
         for (int row = 0; row < rowHashes.length; row++) {
             combined = combineHashes(combined, input.isDelete(row) ? ~rowHashes[row] : rowHashes[row]);
             if (input.findUpdatedColumns(row) instanceof BitSet columns) {
-                combined = combineHashes(combined, Arrays.hashCode(columns.toLongArray())); }
-if (representationHashes[row] != 0) { combinedRepresentation = combineHashes(combinedRepresentation ^ combined, representationHashes[row]); }
-} return new WriteDigest(combined, combined, combinedRepresentation); }
+                combined = combineHashes(combined, Arrays.hashCode(columns.toLongArray()));
+            }
+            if (representationHashes[row] != 0) {
+                combinedRepresentation = combineHashes(combinedRepresentation ^ combined, representationHashes[row]);
+            }
+        }
+        return new WriteDigest(combined, combined, combinedRepresentation);
+    }
 
-WriteDigest withRequest(long requestHash) { return new WriteDigest(requestHash, rows, representation); }
+    WriteDigest withRequest(long requestHash) {
+        return new WriteDigest(requestHash, rows, representation);
+    }
 
-/** Returns, for each row, a hash of what {@link VectorHashes} ignores, or 0. */
-private static long[] hashRepresentations(Batch batch) {
-long[] hashes = new long[batch.rowCount()];
-for (int column = 0; column < batch.columns().size(); column++) {
-Vector vector = batch.getColumn(column);
-if (vector instanceof DoubleVector || vector instanceof ObjectVector) {
-for (int row = 0; row < hashes.length; row++) {
-hashes[row] += (2L * column + 1) * hashRepresentation(vector.getObject(row));
-}
-}
-}
-return hashes;
-}
+    /** Returns, for each row, a hash of what {@link VectorHashes} ignores, or 0. */
+    private static long[] hashRepresentations(Batch batch) {
+        long[] hashes = new long[batch.rowCount()];
+        for (int column = 0; column < batch.columns().size(); column++) {
+            Vector vector = batch.getColumn(column);
+            if (vector instanceof DoubleVector || vector instanceof ObjectVector) {
+                for (int row = 0; row < hashes.length; row++) {
+                    hashes[row] += (2L * column + 1) * hashRepresentation(vector.getObject(row));
+                }
+            }
+        }
+        return hashes;
+    }
 
-private static long hashRepresentation(@Nullable Object value) {
-return switch (value) {
-case Double number -> number.equals(-0.0) ? 1 : 0;
-case BigDecimal number -> VectorHashes.hashLong(number.scale());
-case Interval interval -> combineHashes(interval.months(), interval.days());
-case List<?> elements -> elements.stream().mapToLong(WriteDigest::hashRepresentation).reduce(0, WriteDigest::combineHashes);
-case null, default -> 0;
-};
-}
+    private static long hashRepresentation(@Nullable Object value) {
+        return switch (value) {
+            case Double number -> number.equals(-0.0) ? 1 : 0;
+            case BigDecimal number -> VectorHashes.hashLong(number.scale());
+            case Interval interval -> combineHashes(interval.months(), interval.days());
+            case List<?> elements ->
+                elements.stream().mapToLong(WriteDigest::hashRepresentation).reduce(0, WriteDigest::combineHashes);
+            case null, default -> 0;
+        };
+    }
 
     WriteDigest append(WriteDigest next) {
-        return new WriteDigest(combineHashes(request, next.request), combineHashes(rows, next.rows), combineHashes(representation, next.representation));
+        return new WriteDigest(
+                combineHashes(request, next.request),
+                combineHashes(rows, next.rows),
+                combineHashes(representation, next.representation));
     }
 
     WriteDigest appendText(String text) {
@@ -83,6 +94,8 @@ case null, default -> 0;
     }
 
     /** This digest is the recorded one. */
-boolean matches(WriteDigest other) { return request == other.request || (rows == other.rows && (representation == 0 || representation == other.representation));
+    boolean matches(WriteDigest other) {
+        return request == other.request
+                || (rows == other.rows && (representation == 0 || representation == other.representation));
     }
 }

@@ -45,12 +45,19 @@ class JsonLinesReaderTest {
             {"at": "20240304T100000 GMT+01:00"}         | write only the offset
             {"at": "2024-Mar-04 GMT-01:00"}             | write only the offset
             {"times": ["2024-03-04 10:00 UTC+00:30"]}   | write only the offset
+            {"at": "Mon Mar 04 10:00:00 IST 2024"}      | row 1, column "at", value "Mon Mar 04 10:00:00 IST 2024": the time zone IST is ambiguous
+            {"times": ["2024-03-04 10:00 cst"]}         | CST is ambiguous
+            {"local": "2024-03-04T10:00:00+02:00"}      | would lose its offset
+            {"local": "2024-03-04 10:00 Europe/Berlin"} | would lose its offset
+            {"clock": "10:00-00:30"}                    | would lose its offset
             {"tags": ["a", "\\ud83d"]}                  | unpaired Unicode surrogate
             """)
     void refusesAValueThatWouldBeMisread(String text, String expectedMessage) {
         TableDefinition table = ReaderFixture.TABLE.withColumns(List.of(
                 new Column(1, "at", DataType.TIMESTAMPTZ, true),
                 new Column(2, "times", DataType.ofArray(DataType.TIMESTAMPTZ), true),
+                new Column(4, "local", DataType.TIMESTAMP, true),
+                new Column(5, "clock", DataType.TIME, true),
                 new Column(3, "tags", DataType.ofArray(DataType.TEXT), true)));
         InputStream input = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
         assertThatThrownBy(
@@ -60,9 +67,27 @@ class JsonLinesReaderTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"2024-03-04 10:00:00 GMT+00:00", "2024-03-04 09:00:00 Etc/GMT+1", "2024-Mar-04 11:00 am +01"})
+            strings = {
+                "2024-03-04 10:00:00 GMT+00:00",
+                "2024-03-04 09:00:00 Etc/GMT+1",
+                "2024-Mar-04 11:00 am +01",
+                "Mon Mar 04 05:00:00 EST 2024",
+                "2024-03-04 13:00 Europe/Istanbul"
+            })
     void readsAZoneWithOneMeaning(String time) throws IOException {
         assertThat(readRows(JSON, "{\"at\": \"" + time + "\"}")).containsExactly("at=2024-03-04 10:00:00+00");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Z", "+00:00", " UTC", "+01:00", " Europe/Paris"})
+    void readsATimestampInUtcOrInTheZoneOfItsRequest(String zone) throws IOException {
+        TableDefinition table =
+                ReaderFixture.TABLE.withColumns(List.of(new Column(1, "local", DataType.TIMESTAMP, true)));
+        InputStream input = new ByteArrayInputStream(
+                ("{\"local\": \"2024-03-04T10:00:00" + zone + "\"}").getBytes(StandardCharsets.UTF_8));
+        try (RowReader reader = RowReader.open(JSON, input, table, "Europe/Berlin", _ -> {})) {
+            assertThat(reader.readNext().rows().getColumn(0).getObject(0)).isEqualTo(1_709_546_400_000_000L);
+        }
     }
 
     @Test

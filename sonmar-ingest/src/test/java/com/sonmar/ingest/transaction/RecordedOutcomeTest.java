@@ -14,7 +14,14 @@ class RecordedOutcomeTest {
         List<Long> rowCounts = new ArrayList<>(Collections.nCopies(10_000, 1L));
         rowCounts.set(5000, 300L);
         RecordedOutcome outcome = new RecordedOutcome(
-                new WriteDigest(1, 2, 3), new WriteDigest(4, 5, 6), 1, 7, List.of(8L), List.of(9), rowCounts, List.of(new RecordedOutcome.Delete(10, 11)));
+                new WriteDigest(1, 2, 3),
+                new WriteDigest(4, 5, 6),
+                1,
+                7,
+                List.of(8L),
+                List.of(9),
+                rowCounts,
+                List.of(new RecordedOutcome.Delete(10, 11)));
 
         byte[] bytes = outcome.encode();
 
@@ -27,7 +34,12 @@ class RecordedOutcomeTest {
 
     @Test
     void anOutcomeOfFormatVersion1MatchesByItsRows() {
-        ByteBuffer bytes = ByteBuffer.allocate(44).put((byte) 1).putLong(1).putLong(2).putLong(3).putLong(4);
+        ByteBuffer bytes = ByteBuffer.allocate(44)
+                .put((byte) 1)
+                .putLong(1)
+                .putLong(2)
+                .putLong(3)
+                .putLong(4);
         bytes.put(new byte[] {5, 6, 1, 7, 1}).putInt(8).put(new byte[] {5, 0});
 
         RecordedOutcome outcome = RecordedOutcome.decode(bytes.array());

@@ -1,7 +1,6 @@
 package com.sonmar.log.protocol;
 
 import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.CommitRequest;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link CommitRequest} as the leader needs it. The client encodes it once for all attempts. */
@@ -63,30 +63,49 @@ public record Proposal(
      * Returns the encoding, which names all rows of a table in place of as many key hashes as it needs to have at most {@code maxBytes}.
      * That only adds conflicts. Conditions keep their hashes longest, since theirs would delay this commit.
      */
-public byte[] encodeWithin(int maxBytes) {
-byte[] bytes = encode();
-if (bytes.length <= maxBytes) { return bytes; }
-// A list of hashes also has a length.
-long freeBytes = (long) maxBytes - retainHashes(0).encode().length - (long) Integer.BYTES * (writtenKeys.size() + conditions.size());
-return retainHashes(freeBytes / Long.BYTES).encode();
-}
+    public byte[] encodeWithin(int maxBytes) {
+        byte[] bytes = encode();
+        if (bytes.length <= maxBytes) {
+            return bytes;
+        }
+        // A list of hashes also has a length.
+        long freeBytes = (long) maxBytes
+                - retainHashes(0).encode().length
+                - (long) Integer.BYTES * (writtenKeys.size() + conditions.size());
+        return retainHashes(freeBytes / Long.BYTES).encode();
+    }
 
-private Proposal retainHashes(long maxHashCount) {
-List<TableKeys> allKeys = new ArrayList<>(Lists.transform(conditions, Condition::keys));
-allKeys.addAll(writtenKeys);
-long remainingCount = maxHashCount;
-for (int index = 0; index < allKeys.size(); index++) {
-TableKeys keys = allKeys.get(index);
-if (countHashes(keys) <= remainingCount) { remainingCount -= countHashes(keys); } else { allKeys.set(index, TableKeys.ofAllRows(keys.tableId())); }
-}
-return new Proposal(contentVersion, parts, allKeys.subList(conditions.size(), allKeys.size()),
-IntStream.range(0, conditions.size()).mapToObj(index -> new Condition(allKeys.get(index), conditions.get(index).sincePositionSum())).toList(),
-outcomes, registers, barrier, reservation);
-}
+    private Proposal retainHashes(long maxHashCount) {
+        List<TableKeys> allKeys = new ArrayList<>(Lists.transform(conditions, Condition::keys));
+        allKeys.addAll(writtenKeys);
+        long remainingCount = maxHashCount;
+        for (int index = 0; index < allKeys.size(); index++) {
+            TableKeys keys = allKeys.get(index);
+            if (countHashes(keys) <= remainingCount) {
+                remainingCount -= countHashes(keys);
+            } else {
+                allKeys.set(index, TableKeys.ofAllRows(keys.tableId()));
+            }
+        }
+        return new Proposal(
+                contentVersion,
+                parts,
+                allKeys.subList(conditions.size(), allKeys.size()),
+                IntStream.range(0, conditions.size())
+                        .mapToObj(index -> new Condition(
+                                allKeys.get(index), conditions.get(index).sincePositionSum()))
+                        .toList(),
+                outcomes,
+                registers,
+                barrier,
+                reservation);
+    }
 
-private static int countHashes(TableKeys keys) { return keys.keyHashes() == null ? 0 : keys.keyHashes().length; }
+    private static int countHashes(TableKeys keys) {
+        return keys.keyHashes() == null ? 0 : keys.keyHashes().length;
+    }
 
-public static long sumPositions(List<Long> positions) {
+    public static long sumPositions(List<Long> positions) {
         long sum = 0;
         for (long position : positions) {
             sum += position;

@@ -23,7 +23,9 @@ class ProposalTest {
 
         assertThat(bytes).hasSizeLessThanOrEqualTo(maxBytes);
         Proposal decoded = Proposal.decode(bytes);
-        assertThat(decoded.conditions()).map(Proposal.Condition::sincePositionSum).containsExactly(7L, 7L, 7L);
+        assertThat(decoded.conditions())
+                .map(Proposal.Condition::sincePositionSum)
+                .containsExactly(7L, 7L, 7L);
         assertKeys(decoded.conditions().stream().map(Proposal.Condition::keys).toList(), expectedConditionCount);
         assertKeys(decoded.writtenKeys(), expectedWriteCount);
     }

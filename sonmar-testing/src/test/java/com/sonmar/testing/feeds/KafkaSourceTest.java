@@ -1,7 +1,5 @@
 package com.sonmar.testing.feeds;
 
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.NameValidator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -144,8 +144,8 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-void validAvroValuesLoadAndAnUnusableSchemaRejectsItsRecords() throws Exception {
-Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION).parse("""
+    void validAvroValuesLoadAndAnUnusableSchemaRejectsItsRecords() throws Exception {
+        Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION).parse("""
                 {"type": "record", "name": "Sale", "namespace": "com.my-shop", "fields": [
                   {"name": "zero", "type": {"type": "bytes", "logicalType": "decimal", "precision": 38, "scale": 10}},
                   {"name": "from_double", "type": "double"}, {"name": "from_float", "type": "float"},
@@ -153,39 +153,66 @@ Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION).parse("""
                   {"name": "delay", "type": {"type": "fixed", "name": "Delay", "size": 12, "logicalType": "duration"}},
                   {"name": "at", "type": {"type": "long", "logicalType": "timestamp-millis"}},
                   {"name": "ignored", "type": {"type": "long", "logicalType": "timestamp-millis"}}]}""");
-// Its text has no "fields".
-Schema invalidSchema = Schema.createRecord("Incomplete", null, null, false);
-createTableAndTopic("exact", "zero bigint, from_double bigint, from_float bigint, amount numeric, delay interval, at timestamptz");
-try (AvroRegistry registry = new AvroRegistry(List.of(schema, invalidSchema), "Bearer exact")) {
-Files.writeString(secretDirectory.resolve("exact"), "Bearer exact");
-broker.sendBytes("exact", 0, new byte[] {0, 0, 0, 0, 1, 2});
-for (long atMillis : List.of(Long.MAX_VALUE, -100_000_000_000_000L, 0L)) {
-broker.sendBytes("exact", 0, registry.encodeRecord(0, ByteBuffer.wrap(new byte[1]), 1e7, 123_456_792f,
- ByteBuffer.wrap(new byte[] {2, 125, 4}),
- new GenericData.Fixed(schema.getField("delay").schema(), new byte[] {1, 0, 0, 0, 2, 0, 0, 0, -1, -1, -1, -1}), atMillis, Long.MAX_VALUE));
-}
-createSource("exact", ", format = 'avro', unknown_fields = 'ignore', schema_registry = '%s', schema_registry_authorization = '${secret:exact}'".formatted(registry.getUrl()));
-waitForRecords("exact", 4);
-}
+        // Its text has no "fields".
+        Schema invalidSchema = Schema.createRecord("Incomplete", null, null, false);
+        createTableAndTopic(
+                "exact",
+                "zero bigint, from_double bigint, from_float bigint, amount numeric, delay interval, at timestamptz");
+        try (AvroRegistry registry = new AvroRegistry(List.of(schema, invalidSchema), "Bearer exact")) {
+            Files.writeString(secretDirectory.resolve("exact"), "Bearer exact");
+            broker.sendBytes("exact", 0, new byte[] {0, 0, 0, 0, 1, 2});
+            for (long atMillis : List.of(Long.MAX_VALUE, -100_000_000_000_000L, 0L)) {
+                broker.sendBytes(
+                        "exact",
+                        0,
+                        registry.encodeRecord(
+                                0,
+                                ByteBuffer.wrap(new byte[1]),
+                                1e7,
+                                123_456_792f,
+                                ByteBuffer.wrap(new byte[] {2, 125, 4}),
+                                new GenericData.Fixed(
+                                        schema.getField("delay").schema(),
+                                        new byte[] {1, 0, 0, 0, 2, 0, 0, 0, -1, -1, -1, -1}),
+                                atMillis,
+                                Long.MAX_VALUE));
+            }
+            createSource(
+                    "exact",
+                    ", format = 'avro', unknown_fields = 'ignore', schema_registry = '%s', schema_registry_authorization = '${secret:exact}'"
+                            .formatted(registry.getUrl()));
+            waitForRecords("exact", 4);
+        }
 
-assertThat(queryText("SELECT concat_ws(' ', zero, from_double, from_float, amount, delay, at) FROM exact")).isEqualTo("0 10000000 123456792 1.25 1 mon 2 days 1193:02:47.295 1970-01-01 00:00:00+00");
-assertThat(queryText("SELECT kafka_offset, reason FROM exact_errors ORDER BY 1")).containsSubsequence("0 cannot use schema 1", "1 column \"at\"", "2 column \"at\"");
-}
+        assertThat(queryText("SELECT concat_ws(' ', zero, from_double, from_float, amount, delay, at) FROM exact"))
+                .isEqualTo("0 10000000 123456792 1.25 1 mon 2 days 1193:02:47.295 1970-01-01 00:00:00+00");
+        assertThat(queryText("SELECT kafka_offset, reason FROM exact_errors ORDER BY 1"))
+                .containsSubsequence("0 cannot use schema 1", "1 column \"at\"", "2 column \"at\"");
+    }
 
-@Test
-void anUpdateThatExceedsTheRowLimitIsRejectedAlone() throws Exception {
-createTableAndTopic("grown", "id bigint PRIMARY KEY, body text, notes text");
-cluster.execute("INSERT INTO grown VALUES (1, '" + "b".repeat(8_000_000) + "', NULL)");
-broker.sendValues("grown", 0, "{\"id\": 2}", "{\"_op\": \"update\", \"id\": 1, \"notes\": \"%s\"}".formatted("n".repeat(500_000)), "{\"id\": 3}");
-createSource("grown", "");
-waitForRecords("grown", 3);
+    @Test
+    void anUpdateThatExceedsTheRowLimitIsRejectedAlone() throws Exception {
+        createTableAndTopic("grown", "id bigint PRIMARY KEY, body text, notes text");
+        cluster.execute("INSERT INTO grown VALUES (1, '" + "b".repeat(8_000_000) + "', NULL)");
+        broker.sendValues(
+                "grown",
+                0,
+                "{\"id\": 2}",
+                "{\"_op\": \"update\", \"id\": 1, \"notes\": \"%s\"}".formatted("n".repeat(500_000)),
+                "{\"id\": 3}");
+        createSource("grown", "");
+        waitForRecords("grown", 3);
 
-assertThat(queryText("SELECT id FROM grown WHERE notes IS NULL ORDER BY id")).isEqualTo("1; 2; 3");
-assertThat(queryText("SELECT kafka_partition, kafka_offset, sqlstate FROM grown_errors")).isEqualTo("0 1 54000");
-assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'grown'")).isEqualTo("1");
-}
+        assertThat(queryText("SELECT id FROM grown WHERE notes IS NULL ORDER BY id"))
+                .isEqualTo("1; 2; 3");
+        assertThat(queryText("SELECT kafka_partition, kafka_offset, sqlstate FROM grown_errors"))
+                .isEqualTo("0 1 54000");
+        assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'grown'"))
+                .isEqualTo("1");
+    }
 
-@Test void anAvroUpdateWithANullIsRejected() throws Exception {
+    @Test
+    void anAvroUpdateWithANullIsRejected() throws Exception {
         String schema = """
                 {"type": "record", "name": "Part", "fields": [{"name": "_op", "type": "string"}, {"name": "id", "type": "long"},
                   {"name": "a", "type": ["null", "long"]}, {"name": "%s", "type": ["null", "long"]}]}""";

@@ -289,26 +289,33 @@ class TransactionRetryTest extends TwoSessionFixture {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"ADD m int", "DROP n", "ALTER n SET DEFAULT 7"})
-void retryIsADuplicateAfterAlterTableOfAWriteWithoutTheKey(String action) throws SQLException {
-String transaction = "INSERT INTO target (id) VALUES (2);" + LOAD + "INSERT INTO target (id) VALUES (3), (4)";
-runScript(client, transaction);
-second.execute("ALTER TABLE target " + action);
-assertThat(assertDuplicate(client, transaction).rowCounts()).containsExactly(1, 0, 1, 2);
-assertRefused("22023", transaction.replace("(4)", "(5)"));
-}
+    @ValueSource(strings = {"ADD m int", "DROP n", "ALTER n SET DEFAULT 7"})
+    void retryIsADuplicateAfterAlterTableOfAWriteWithoutTheKey(String action) throws SQLException {
+        String transaction = "INSERT INTO target (id) VALUES (2);" + LOAD + "INSERT INTO target (id) VALUES (3), (4)";
+        runScript(client, transaction);
+        second.execute("ALTER TABLE target " + action);
+        assertThat(assertDuplicate(client, transaction).rowCounts()).containsExactly(1, 0, 1, 2);
+        assertRefused("22023", transaction.replace("(4)", "(5)"));
+    }
 
-@ParameterizedTest
-@CsvSource({"interval, 1 month, 30 days, 1 mon", "numeric, 1.0, 1.00, +1.0", "float8, 0, -0, 0.0", "numeric[], {1.0}, {1.00}, {+1.0}"})
-void keyOfAnotherValueThatIsEqualInSqlIsRefused(String type, String value, String equalValue, String otherSpelling) throws SQLException {
-client.execute("CREATE TABLE first_copy (v " + type + ")");
-String insert = SET_KEY + "INSERT INTO first_copy VALUES ('%s')";
-runScript(client, insert.formatted(value));
-assertRefused("22023", insert.formatted(equalValue));
-assertDuplicate(client, insert.formatted(otherSpelling));
-}
+    @ParameterizedTest
+    @CsvSource({
+        "interval, 1 month, 30 days, 1 mon",
+        "numeric, 1.0, 1.00, +1.0",
+        "float8, 0, -0, 0.0",
+        "numeric[], {1.0}, {1.00}, {+1.0}"
+    })
+    void keyOfAnotherValueThatIsEqualInSqlIsRefused(String type, String value, String equalValue, String otherSpelling)
+            throws SQLException {
+        client.execute("CREATE TABLE first_copy (v " + type + ")");
+        String insert = SET_KEY + "INSERT INTO first_copy VALUES ('%s')";
+        runScript(client, insert.formatted(value));
+        assertRefused("22023", insert.formatted(equalValue));
+        assertDuplicate(client, insert.formatted(otherSpelling));
+    }
 
-@Test void retryOfAFailedWriteFillsTheColumnThatHasItsNameNow() throws SQLException {
+    @Test
+    void retryOfAFailedWriteFillsTheColumnThatHasItsNameNow() throws SQLException {
         String write = SET_KEY + "INSERT INTO target (id, n) VALUES (2, 20);";
         runScript(first, "BEGIN;" + write);
         second.execute("ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n bigint");
