@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ public final class PendingSchemaChanges {
     private final CutResolver cuts;
     private final SystemTables systemTables;
     private final AuditLog auditLog;
+    private final BooleanSupplier hasIdempotencyKey;
 
     private final RemovalGuard removalGuard;
     private final CopyGuard copyGuard = new CopyGuard();
@@ -89,7 +91,9 @@ public final class PendingSchemaChanges {
             CutResolver cuts,
             SystemTables systemTables,
             TableChangeDetector detector,
-            AuditLog auditLog) {
+            AuditLog auditLog,
+            BooleanSupplier hasIdempotencyKey) {
+        this.hasIdempotencyKey = hasIdempotencyKey;
         this.auditLog = auditLog;
         this.store = store;
         this.cuts = cuts;
@@ -115,7 +119,18 @@ public final class PendingSchemaChanges {
         }
         if (preview == null || !preview.base().equals(base)) {
             checkNoConcurrentChange(base);
-            preview = new Preview(base, replaySteps(cut, 0));
+            try {
+                preview = new Preview(base, replaySteps(cut, 0));
+            } catch (SonmarException e) {
+                // The concurrent change may be another attempt of this transaction, which a retry reports.
+                throw hasIdempotencyKey.getAsBoolean()
+                        ? new SonmarException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "a concurrent transaction, perhaps an attempt with the same idempotency key, has invalidated this transaction's DDL: "
+                                        + e.getMessage(),
+                                e)
+                        : e;
+            }
         }
         return preview.catalog();
     }

@@ -22,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  * later one has changed them. Its error alone would suggest that nothing was applied.
  */
 record CommittedKeys(GatewaySession session, Catalog catalog) {
-    /** Plans a write with the catalog of its key's commit, so that it gets the recorded outcome, or else throws. */
+    /** Plans a write with the catalog of its transaction's commit, so that it gets the recorded outcome, or else throws. */
     BoundStatement planRetry(
             DataStatement statement, Function<Catalog, BoundStatement> planner, SonmarException planningError) {
         TableDefinition target = findTable(findTargetName(statement));
         OptionalLong version = findVersion(target, findSessionKey());
+        if (version.isEmpty()
+                && target != null
+                && session.getTransaction().findFirstKey().orElse(null) instanceof ChangeList.UsedKey first) {
+            version = findVersion(first.table(), first.key());
+        }
         if (version.isPresent()) {
             try {
                 return planner.apply(session.getServices().catalogStore().getVersion(version.getAsLong()));

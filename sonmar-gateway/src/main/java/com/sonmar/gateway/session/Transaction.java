@@ -91,7 +91,9 @@ final class Transaction {
                 services.cutResolver(),
                 services.systemTables(),
                 services.changeDetector(),
-                services.auditLog());
+                services.auditLog(),
+                () -> changes.findFirstKey().isPresent()
+                        || variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY) != null);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;

@@ -369,8 +369,7 @@ final class BufferedTransaction implements WriteTransaction {
         try {
             rowCount = rows.readRows(sink, cut, permit, buffer.getMemory());
         } catch (SonmarException e) {
-            if (key == null
-                    || !INPUT_ERROR_CODES.matcher(e.getState().getCode()).matches()
+            if (!INPUT_ERROR_CODES.matcher(e.getState().getCode()).matches()
                     || (legacy == null && !history.lookUpKeys())) {
                 throw e;
             }

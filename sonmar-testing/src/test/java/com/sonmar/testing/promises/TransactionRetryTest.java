@@ -314,6 +314,37 @@ class TransactionRetryTest extends TwoSessionFixture {
         assertDuplicate(client, insert.formatted(otherSpelling));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE target DROP n",
+                "ALTER TABLE target RENAME n TO m",
+                "ALTER TABLE target RENAME n TO m; ALTER TABLE target ADD n smallint"
+            })
+    void retryIsADuplicateIfAWriteAfterTheKeyHasBecomeInvalid(String change) throws SQLException {
+        String transaction =
+                LOAD + "INSERT INTO target (id, n) VALUES (2, 100000), (3, 1); UPDATE target SET n = 1 WHERE id = 9";
+        runScript(client, transaction);
+        second.execute(change);
+        assertThat(assertDuplicate(client, transaction).rowCounts()).containsExactly(0, 1, 2, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOAD + "CREATE TABLE first_copy (id int)",
+                SET_KEY + "CREATE TABLE first_copy (id int)",
+                LOAD + "ALTER TABLE report ADD m int",
+                LOAD + "CREATE VIEW overlapping AS SELECT 1"
+            })
+    void attemptThatIsOvertakenAfterItsDdlCanBeRetried(String start) throws SQLException {
+        String write = "INSERT INTO target VALUES (2, 20)";
+        runScript(first, "BEGIN;" + start);
+        runScript(client, start + ";" + write);
+        first.assertFails("40001", write);
+        first.execute("ROLLBACK; DROP VIEW IF EXISTS overlapping");
+    }
+
     @Test
     void retryOfAFailedWriteFillsTheColumnThatHasItsNameNow() throws SQLException {
         String write = SET_KEY + "INSERT INTO target (id, n) VALUES (2, 20);";
