@@ -43,5 +43,4 @@ Whether the test now fails with the thresholds disabled was not checked; `Memory
 
 ## What remains
 
-A write that waits for memory holds the batch that it was about to add, uncounted. The fixed buffers of `HeapLimit` are outside the tree, and
-have only the 15% above it and the slack of the estimates. The test loads a gateway; a worker's accounts are covered by the tests of one kind each.
+A write that waits for memory holds the batch that it was about to add, uncounted. The fixed buffers of `HeapLimit` are now [withheld by role](heap-roles.md).

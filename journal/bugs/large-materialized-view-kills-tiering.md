@@ -10,4 +10,4 @@
   `CrashGuard` keeps a file while a step or a round with summaries runs. After two exits in a row, the table's steps stop for a day or until its views or the
   heap change, and its next round computes no cells. It cannot tell such an exit from `kill -9`, which is why one does not count.
 - **Cost:** A tiering node below 6 GiB writes more and smaller files of cells.
-- **Test:** `HeapSearchTest` (the load "materialized view"); in `SummaryMaintainerTest`, `stepThatHasEndedTheProcessTwiceIsSuspendedUntilTheViewsChange` and `mergeWithRoomForOneOpenFileKeepsAllStates`.
+- **Test:** `HeapSearchTest.backfillsViewsWithManyGroupsAndManyMeasuresTogether`; in `SummaryMaintainerTest`, `stepThatHasEndedTheProcessTwiceIsSuspendedUntilTheViewsChange` and `mergeWithRoomForOneOpenFileKeepsAllStates`.

@@ -15,6 +15,7 @@ import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -50,9 +51,6 @@ public final class ArchiveReader {
     private static final int FOOTER_READ_BYTES = 128 << 10;
     /** Reading over a gap of this size costs less than another request. */
     private static final int MAX_COALESCED_GAP_BYTES = 512 << 10;
-
-    /** The decoded size of a batch of {@link #readRowGroup}, by the average of its row group. */
-    private static final long MAX_BATCH_BYTES = 4 << 20;
 
     private static final int SKIP_BUFFER_BYTES = 64 << 10;
     private static final int CACHE_ENTRY_BYTES = 200;
@@ -131,7 +129,9 @@ public final class ArchiveReader {
         long decodedBytes = measureColumns(table, file, rowGroup, columns).decodedBytes();
         // A power of two divides the size of a block, so no batch spans two blocks.
         int batchRowCount = Integer.highestOneBit(Math.clamp(
-                MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, decodedBytes), 1, Batch.TARGET_ROW_COUNT));
+                WideValues.MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, decodedBytes),
+                1,
+                Batch.TARGET_ROW_COUNT));
         return IntStream.iterate(0, start -> start < rowGroup.rowCount(), start -> start + batchRowCount)
                 .mapToObj(start -> {
                     int block = start / Batch.TARGET_ROW_COUNT;

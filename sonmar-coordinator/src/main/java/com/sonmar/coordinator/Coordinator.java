@@ -8,7 +8,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.CacheClient;
 import com.sonmar.dispatch.WorkerClient;
@@ -46,7 +46,6 @@ public final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration ADOPTION_RETRY_DELAY = Duration.ofSeconds(1);
     private static final int SNAPSHOT_LOAD_PARALLELISM = 16;
-    private static final double JOIN_SIDE_HEAP_FRACTION = 0.03;
 
     private final CatalogStore catalogStore;
     private final Archive archive;
@@ -61,8 +60,7 @@ public final class Coordinator implements AutoCloseable {
     private final CpuThrottle cpuThrottle =
             new CpuThrottle(Runtime.getRuntime().availableProcessors(), Ticker.systemTicker(), LockSupport::parkNanos);
     private final TailEstimates tailRowCounts = new TailEstimates();
-    private final JoinSideCache joinSides =
-            new JoinSideCache(MemoryTree.PROCESS.getShareBytes(JOIN_SIDE_HEAP_FRACTION));
+    private final JoinSideCache joinSides = new JoinSideCache(HeapLimit.JOIN_SIDES.getBytes());
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);

@@ -38,7 +38,7 @@ public record NodeReport(boolean ready, long startMillis, long heapUsedBytes, lo
                 readiness.getAsBoolean(),
                 ManagementFactory.getRuntimeMXBean().getStartTime(),
                 runtime.totalMemory() - runtime.freeMemory(),
-                MemoryTree.PROCESS.getShareBytes(1));
+                MemoryTree.PROCESS.getHeapBytes());
     }
 
     private static GaugeValue readGauge(Gauge gauge) {

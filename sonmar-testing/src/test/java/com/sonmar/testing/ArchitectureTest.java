@@ -75,6 +75,12 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(MemoryUsage.class, "getMax")
                 .check(CLASSES);
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("NodeReport")
+                .should()
+                .callMethod(MemoryTree.class, "getHeapBytes")
+                .check(CLASSES);
     }
 
     private static String getModule(JavaClass type) {

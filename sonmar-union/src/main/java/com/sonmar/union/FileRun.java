@@ -8,6 +8,7 @@ import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -38,9 +39,6 @@ record FileRun(
         RoaringBitmap deletedRows,
         RoaringBitmap supersededRows)
         implements RowRun {
-    /** A block of wider rows is passed on in several batches. */
-    private static final long MAX_BATCH_BYTES = 4 << 20;
-
     @Override
     public long getMaxTime() {
         return rowGroup.maxTime();
@@ -73,10 +71,9 @@ record FileRun(
 
     private FetchedRows fetchBlocks(List<Integer> columns, ColumnCache.Access access) {
         Supplier<List<ColumnBlocks>> fetched = cache.fetchColumns(table, file, rowGroup, columns, access);
+        long sizeInBytes = estimateSizeInBytes(columns);
         int batchRowCount = Math.clamp(
-                MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, estimateSizeInBytes(columns)),
-                1,
-                Batch.TARGET_ROW_COUNT);
+                WideValues.MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, sizeInBytes), 1, Batch.TARGET_ROW_COUNT);
         return consumer -> {
             List<ColumnBlocks> blocks = fetched.get();
             for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {
@@ -88,7 +85,10 @@ record FileRun(
                         : keyRows.intersects(firstRow, (long) firstRow + rowCount)) {
                     List<EncodedColumn> encodedColumns = new ArrayList<>(blocks.size());
                     blocks.forEach(column -> encodedColumns.add(column.getBlock(block, rowCount)));
-                    divideBatch(selectVisibleRows(encodedColumns, firstRow, rowCount), batchRowCount, consumer);
+                    divideBatch(selectVisibleRows(encodedColumns, firstRow, rowCount), batchRowCount, rows -> {
+                        WideValues.reportRead(sizeInBytes * rows.rowCount() / rowGroup.rowCount(), rows.rowCount());
+                        consumer.accept(rows);
+                    });
                 }
             }
         };

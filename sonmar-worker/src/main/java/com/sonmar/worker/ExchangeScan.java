@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -57,12 +58,17 @@ record ExchangeScan(
                 .flatMap(id -> requireNonNull(request.locations().get(id)).stream())
                 .toList();
         return BatchStream.concatenate(locations.stream()
-                .map(location -> new BlockStream(
-                        this,
-                        location.worker(),
-                        new BlockRequest(location.scanId(), partition, 0, READ_AHEAD_BYTES / locations.size())))
-                .<Supplier<BatchStream>>map(stream -> () -> stream)
-                .toList());
+                        .map(location -> new BlockStream(
+                                this,
+                                location.worker(),
+                                new BlockRequest(location.scanId(), partition, 0, READ_AHEAD_BYTES / locations.size())))
+                        .<Supplier<BatchStream>>map(stream -> () -> stream)
+                        .toList())
+                .flatMap(rows -> {
+                    WideValues.reportRead(
+                            input.summary().sizeInBytes(), input.summary().rowCount());
+                    return BatchStream.of(List.of(rows));
+                });
     }
 
     /** One producer's blocks of one partition. The next page is requested before the current one is decoded. */

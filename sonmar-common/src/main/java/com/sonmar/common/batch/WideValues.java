@@ -1,10 +1,14 @@
 package com.sonmar.common.batch;
 
+import com.google.common.primitives.Ints;
 import com.sonmar.common.memory.HeapLimit;
 import java.util.List;
 
-/** Reports that a thread is computing wide values, so that its scheduler can bound the number of such threads. */
+/** Reports that a thread is reading or computing wide values, so that its scheduler can bound the number of such threads. */
 public final class WideValues {
+    /** A reader passes on wide rows in batches of about this size. An operator holds a few copies of one. */
+    public static final long MAX_BATCH_BYTES = Math.clamp(HeapLimit.BATCH.getBytes(), 1 << 20, 4 << 20);
+
     /** Any number of threads may hold this much. */
     private static final long MAX_UNREPORTED_BYTES = HeapLimit.UNREPORTED_WIDE_VALUES.getBytes();
 
@@ -20,6 +24,11 @@ public final class WideValues {
 
     public static void runWithListener(Runnable step, Listener listener) {
         ScopedValue.where(LISTENER, listener).run(step);
+    }
+
+    /** Call it before a batch is decoded from {@code rowCount} stored rows that have {@code valueBytes} together. */
+    public static void reportRead(long valueBytes, long rowCount) {
+        reportGrowth(valueBytes, Ints.saturatedCast(rowCount), List.of());
     }
 
     /** Call it before {@code rowCount} values that are computed from {@code inputs} grow to {@code valueBytes}. */

@@ -23,6 +23,7 @@ public enum HeapLimit {
     CONVERTED_COLUMN(Kind.STEP, 1.0 / 256),
     UNRESERVED_ROW_GROUP(Kind.STEP, 1.0 / 256),
     UNREPORTED_WIDE_VALUES(Kind.STEP, 1.0 / 2048),
+    BATCH(Kind.STEP, 1.0 / 512),
     LOG_READ(Kind.STEP, 1.0 / 1024),
     RESULT_PAGE(Kind.STEP, 1.0 / 128),
     CUBE_SLICE(Kind.STEP, 1.0 / 128),

@@ -91,8 +91,12 @@ public final class MemoryTree {
         return caches;
     }
 
-    /** Only {@link HeapLimit} derives limits from the heap's size. */
-    public long getShareBytes(double heapFraction) {
+    /** Is for reports. Only {@link HeapLimit} and {@link MemoryUse} derive limits from it. */
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
+    long getShareBytes(double heapFraction) {
         return (long) (heapFraction * heapBytes);
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.execution.aggregate;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.WideValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * memory, as when decimals are boxed. The table must not change until the stream has ended.
  */
 public final class StateSlices implements BatchStream {
-    public static final long MAX_BATCH_BYTES = 4 << 20;
+    public static final long MAX_BATCH_BYTES = WideValues.MAX_BATCH_BYTES;
 
-    /** The first batch assumes this size of a value, and each later one the size in the previous batch. */
+    /** The first batch assumes at least this size of a value, and each later one the size in the previous batch. */
     private static final long INITIAL_VALUE_BYTES = 64;
 
     private final GroupTable table;
@@ -38,7 +39,8 @@ public final class StateSlices implements BatchStream {
         this.maxBatchBytes = maxBatchBytes;
         keys = table.selectKeys(groups);
         columnCount = table.getStateTypes().size();
-        rowBytes = INITIAL_VALUE_BYTES * columnCount;
+        rowBytes = Math.max(
+                INITIAL_VALUE_BYTES * columnCount, table.getSizeInBytes() / Math.max(1, table.getGroupCount()));
     }
 
     @Override

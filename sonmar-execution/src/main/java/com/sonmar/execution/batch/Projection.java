@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 
 /** Compiled expressions that turn a batch into a batch. Thread-safe. */
 public final class Projection {
-    public static final long MAX_OUTPUT_BYTES = 8 << 20;
+    public static final long MAX_OUTPUT_BYTES = 2 * WideValues.MAX_BATCH_BYTES;
 
     /** Beyond this size of its computed columns, a batch is split before another one is computed. */
     private static final long MAX_COMPUTED_BYTES = 4 << 20;

@@ -56,6 +56,9 @@ final class AggregateCollector implements OutputCollector {
 
     private static final long SMALL_TABLE_BYTES = 8 << 20;
 
+    /** Larger groups have long keys or values, and leave their table in several batches. */
+    private static final long MAX_NARROW_GROUP_BYTES = 1024;
+
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final @Nullable Projection inputStates;
@@ -248,7 +251,7 @@ final class AggregateCollector implements OutputCollector {
         void flushTable() {
             hasFlushed = true;
             Consumer<Batch> target = earlyOutput == null ? getSharedTable()::mergeStates : earlyOutput;
-            if (aggregator.isWide()) {
+            if (aggregator.isWide() || table.getSizeInBytes() > MAX_NARROW_GROUP_BYTES * table.getGroupCount()) {
                 moveStates(target);
             } else {
                 target.accept(takeStates());

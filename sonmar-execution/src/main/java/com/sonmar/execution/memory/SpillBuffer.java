@@ -2,6 +2,7 @@ package com.sonmar.execution.memory;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.execution.batch.Batches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ public final class SpillBuffer implements AutoCloseable {
     /** Buffers lose the least by spilling, so they leave most of the limit to hash tables and sorts. */
     private static final double MAX_LIMIT_FRACTION = 0.3;
 
-    private static final long MAX_SPILLED_BATCH_BYTES = 8 << 20;
+    private static final long MAX_SPILLED_BATCH_BYTES = 2 * WideValues.MAX_BATCH_BYTES;
 
     private final MemoryBudget budget;
     private final MemoryBudget.Reservation memory;

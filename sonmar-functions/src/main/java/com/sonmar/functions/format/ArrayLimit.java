@@ -7,8 +7,8 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds one array that is parsed. An element may have two bytes in the input, and a hundred on the heap. */
-final class ArrayLimit {
+/** Bounds one array that is parsed or formatted. An element may have two bytes in the input, and a hundred on the heap. */
+public final class ArrayLimit {
     private static final long MAX_ELEMENT_COUNT = HeapLimit.PARSED_ARRAY.getBytes() / 128;
 
     /** The size of a row. An exponent of a few bytes stands for up to 131,071 digits. */
@@ -19,6 +19,8 @@ final class ArrayLimit {
 
     private long addedDigitCount;
 
+    ArrayLimit() {}
+
     static void checkElementCount(int elementCount) {
         if (elementCount > MAX_ELEMENT_COUNT) {
             throw SqlState.OUT_OF_MEMORY.toException(
@@ -27,7 +29,7 @@ final class ArrayLimit {
     }
 
     /** Throws SQLSTATE 53200 if the heap has no room for the decimals of {@code elements}, which release 0.4.0 stored without a limit. */
-    static void checkFractions(List<?> elements) {
+    public static void checkFractions(List<?> elements) {
         long digitCount =
                 elements.stream().mapToLong(ObjectVector::countLongFraction).sum();
         if (digitCount > Math.max(MAX_ADDED_DIGIT_COUNT, HeapLimit.COMPUTED_ROW.getBytes() / 4)) {

@@ -18,6 +18,7 @@ import com.sonmar.functions.evaluate.Evaluator;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.ArrayLimit;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
@@ -152,6 +153,7 @@ final class ArrayFunctions {
             }
             StringFunctions.checkAddedLength((long) row.getList(0).size()
                     * (row.getText(1).length() + Strings.nullToEmpty(nullText).length()));
+            ArrayLimit.checkFractions(row.getList(0));
             return row.getList(0).stream()
                     .map(element -> element == null ? nullText : format.format(new Value(elementType, element)))
                     .filter(Objects::nonNull)

@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.ArrayLimit;
 import com.sonmar.functions.format.Jsonb;
 import com.sonmar.functions.format.JsonbMemory;
 import com.sonmar.functions.format.TextFormat;
@@ -108,6 +109,7 @@ final class JsonConstructors {
 
     private String toJson(Value value) {
         if (value.object() instanceof List<?> elements) {
+            ArrayLimit.checkFractions(elements);
             DataType elementType = Objects.requireNonNull(value.type().elementType());
             return elements.stream()
                     .map(element -> toJson(new Value(elementType, element)))

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.memory.MemoryReservation;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
@@ -78,7 +79,12 @@ final class TailPiece implements RowRun {
             EncodedBatch rows = selectVisibleRows(columns);
             return consumer -> consumer.accept(rows);
         }
-        return consumer -> consumer.accept(selectVisibleRows(columns));
+        return consumer -> {
+            if (candidateRows == null && isWholeChunk()) {
+                WideValues.reportRead(estimateSizeInBytes(columns), chunk.getRowCount());
+            }
+            consumer.accept(selectVisibleRows(columns));
+        };
     }
 
     private EncodedBatch selectVisibleRows(List<Integer> columns) {
