@@ -102,7 +102,7 @@ This has the whole fix, on the hosts of the second run's long tail. No node was 
 
 **The collapse is gone, but a steady 19% of the panels were refused during the catch-up,** nearly all of them on `orders`, although its tail had fallen to 3 minutes by the end. No worker repaired changes any more.
 Those with three shards spent 0.6 cores on the pages of the keyed tail's hash tables, which had spilled; those with two spent none. That work is serial in each shard, and every refresh of `orders` waits for it.
-That is the probable cause. We did not find out why it outlasts the tail; the index may never return to memory.
+That is the probable cause. [The index never returned to memory](bugs/keyed-tail-index-stays-spilled.md), so it outlasted the tail.
 
 The catch-up archived about 3.7M events and 1.1M changes a second in its 289 s, which is 1.6 times the ingest rate, or 2.1 by the other count. The two hosts lost 11 and 18% of their time.
 The generators counted 96,896 failures in all. Seven of the eight ended their checks: 266 answers, with the totals, and none wrong.
