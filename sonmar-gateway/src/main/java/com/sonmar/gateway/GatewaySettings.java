@@ -27,7 +27,7 @@ public final class GatewaySettings {
             32,
             1,
             1_000_000,
-            "A gateway runs this many slow queries at once, plus one for each query that succeeded in the last second. Others wait for up to a minute.");
+            "A gateway runs this many slow queries at once, plus one for each query that succeeded in the last second. Others wait, and are refused with SQLSTATE 53000 after a minute.");
 
     public static final Setting<Duration> OVERLOAD_LATENCY = Setting.ofDuration(
             "gateway.overload-latency",

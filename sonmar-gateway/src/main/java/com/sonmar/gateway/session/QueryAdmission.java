@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -15,7 +16,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Queues queries while the cluster is overloaded, so that a backlog holds no cuts and puts no load on the workers. Thread-safe.
+ * Queues queries while the cluster is overloaded, so that a backlog holds no cuts and puts no load on the workers. They start
+ * in the order of their arrival, or are refused after {@link #MAX_WAIT_NANOS}. Thread-safe.
  *
  * <p>The limit on running queries is a minimum plus the number that ended within {@link #TARGET_LATENCY_NANOS}. By Little's
  * law it binds only if their mean latency exceeds that. Dashboards do not wait for analysts: a long query stops counting, and a
@@ -32,10 +34,7 @@ public final class QueryAdmission {
 
     private static final long LONG_QUERY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** Once a query has waited this long, the newest start first, since the oldest ones' clients are about to time out. */
-    private static final long MAX_FIFO_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
-
-    /** A query that has waited this long starts regardless of the limit. */
+    /** A query that has waited this long is refused. */
     private static final long MAX_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
 
     private static final long CHECK_INTERVAL_MILLIS = 500;
@@ -127,25 +126,18 @@ public final class QueryAdmission {
             runningPermits.getFirst().stopCounting();
         }
         for (SequencedSet<Permit> queue : List.of(priorityQueue, normalQueue)) {
-            while (isFirstOlder(queue, nowNanos - MAX_WAIT_NANOS)) {
-                queue.getFirst().grant();
-            }
             while (!queue.isEmpty()
                     && runningPermits.size() - recentEnds.size() + Math.max(0, bypassedEndCount - bypassingCount)
                             < minLimit) {
-                grantNext(queue, nowNanos);
+                queue.getFirst().grant();
             }
         }
         if (loadsByShape.get(shapeHash) instanceof ShapeLoad load) {
             while (!load.queue.isEmpty() && load.runningCount <= load.recentEndCount) {
-                grantNext(load.queue, nowNanos);
+                load.queue.getFirst().grant();
             }
             removeIfIdle(shapeHash);
         }
-    }
-
-    private static void grantNext(SequencedSet<Permit> queue, long nowNanos) {
-        (isFirstOlder(queue, nowNanos - MAX_FIFO_WAIT_NANOS) ? queue.getLast() : queue.getFirst()).grant();
     }
 
     private ShapeLoad getLoad(long shapeHash) {
@@ -191,13 +183,25 @@ public final class QueryAdmission {
             return shapeHash;
         }
 
+        /** Throws SQLSTATE 53000 after {@link #MAX_WAIT_NANOS}. */
         void waitUntilGranted() {
             try {
                 while (!granted.await(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
                     grantPermits(shapeHash);
+                    checkWaitTime();
                 }
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
+            }
+        }
+
+        private void checkWaitTime() {
+            synchronized (QueryAdmission.this) {
+                if (!isGranted() && clock.read() - sinceNanos > MAX_WAIT_NANOS) {
+                    throw SqlState.INSUFFICIENT_RESOURCES.toException(
+                            "the cluster is overloaded: the query did not start within %d s, and the gateway has %d queued queries; retry later",
+                            Duration.ofNanos(MAX_WAIT_NANOS).toSeconds(), getQueuedCount());
+                }
             }
         }
 

@@ -1,8 +1,11 @@
 package com.sonmar.gateway.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.session.QueryAdmission.Permit;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +42,7 @@ class QueryAdmissionTest {
     }
 
     @Test
-    void fixedCutsAndTheNewestQueriesOvertakeAnOldBacklog() {
+    void onlyFixedCutsOvertakeAnOldBacklog() {
         Permit first = requestPermit(SCAN);
         Permit oldest = requestPermit(SCAN);
         advanceSeconds(9);
@@ -49,7 +52,7 @@ class QueryAdmissionTest {
         advanceSeconds(2);
         finishQuery(first);
 
-        assertThat(List.of(oldest, rerun, newest)).extracting(Permit::isGranted).containsExactly(false, true, true);
+        assertThat(List.of(oldest, rerun, newest)).extracting(Permit::isGranted).containsExactly(true, true, false);
     }
 
     @Test
@@ -131,7 +134,11 @@ class QueryAdmissionTest {
         advanceSeconds(61);
         permits.get(1).waitUntilGranted();
 
-        assertThat(permits).allMatch(Permit::isGranted);
+        assertThatThrownBy(permits.getLast()::waitUntilGranted)
+                .isInstanceOfSatisfying(
+                        SonmarException.class,
+                        refusal -> assertThat(refusal.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+        assertThat(permits).extracting(Permit::isGranted).containsExactly(true, true, false, false, false);
     }
 
     private Permit requestPermit(String sql) {
