@@ -66,6 +66,7 @@ public final class LogServer {
     private volatile long ledShardCount;
     private volatile boolean isCommitLeader;
     private volatile double idempotencyUsage;
+    private double keyDiskUsage;
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. No shard opens below its position in {@code minPositions}. */
@@ -207,6 +208,7 @@ public final class LogServer {
                 context.wal().getHeadroomBytes(),
                 needsTrim(context.wal().getFreeBytes(), walBytes),
                 context.wal().hasRoomForDdl(),
+                keyDiskUsage < 1,
                 context.wal().isSlow(),
                 isDraining,
                 liveIncarnations,
@@ -254,8 +256,9 @@ public final class LogServer {
                 .mapToObj(shards::findShard)
                 .filter(shard -> shard != null && shard.isLeader())
                 .count();
-        idempotencyUsage = (double) context.store().getHeapBytes()
-                / context.options().keys().maxHeapBytes();
+        keyDiskUsage = context.store().computeKeyDiskUsage();
+        idempotencyUsage = Math.max(keyDiskUsage, (double) context.store().getHeapBytes()
+                / context.options().keys().maxHeapBytes());
     }
 
     private void refreshIfStale(int index) {

@@ -12,6 +12,7 @@ import com.sonmar.log.protocol.ClientProtocol.Rejection;
 import com.sonmar.log.protocol.CommitRecord;
 import com.sonmar.log.protocol.Proposal;
 import com.sonmar.log.protocol.WriteId;
+import com.sonmar.logserver.replication.KeyOptions;
 import com.sonmar.logserver.replication.Leader;
 import com.sonmar.logserver.replication.ReplicationContext;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class CommitValidator {
     /** A refusal's reason may cease to hold before a delayed attempt of the same sequence arrives. */
     private final Map<Long, NavigableMap<Long, Refusal>> refusalsByProducer = new HashMap<>();
 
-    private boolean isKeyHeapFull;
+    private @Nullable Refusal newKeyRefusal;
 
     /** The state of one call. */
     private static final class Call {
@@ -70,8 +71,7 @@ final class CommitValidator {
     }
 
     void runTick() {
-        isKeyHeapFull =
-                context.store().getHeapBytes() >= context.options().keys().maxHeapBytes();
+        newKeyRefusal = findNewKeyRefusal();
     }
 
     /** {@code proposals} are the decoded ones of {@code request}. */
@@ -271,11 +271,24 @@ final class CommitValidator {
                     ? new Refusal(RefusalReason.DISK_FULL, failure.getMessage())
                     : new ClientProtocol.Postponement(failure.getMessage());
         }
-        return isKeyHeapFull && !candidate.proposal().outcomes().isEmpty()
-                ? new Refusal(
-                        RefusalReason.UNAVAILABLE,
-                        "idempotency keys and untrimmed entries fill their limit of "
-                                + context.options().keys().maxHeapBytes() + " bytes of heap")
-                : null;
+        return candidate.proposal().outcomes().isEmpty() ? null : newKeyRefusal;
+    }
+
+    /** No trim frees a key before it expires, so keys have limits that leave room for the writes without one. */
+    private @Nullable Refusal findNewKeyRefusal() {
+        KeyOptions options = context.options().keys();
+        if (context.store().getHeapBytes() >= options.maxHeapBytes()) {
+            return new Refusal(
+                    RefusalReason.UNAVAILABLE,
+                    "idempotency keys and untrimmed entries fill their limit of " + options.maxHeapBytes()
+                            + " bytes of heap");
+        }
+        if (leader.hasWritableQuorum(_ -> true) && !leader.hasWritableQuorum(context.peers()::mayHaveRoomForKeys)) {
+            return new Refusal(
+                    RefusalReason.DISK_FULL,
+                    "idempotency keys fill their limit, half of the log's disks; writes with a new key fail until"
+                            + " old keys expire after log.idempotency-retention");
+        }
+        return null;
     }
 }

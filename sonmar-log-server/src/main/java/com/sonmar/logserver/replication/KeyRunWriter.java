@@ -22,7 +22,8 @@ final class KeyRunWriter {
     /** Clients' appends share the WAL's queue, and wait for at most this many of a shard's blocks. */
     private static final int MAX_UNCOMMITTED_BLOCK_COUNT = 64;
 
-    private static final Duration MAX_CLOCK_INTERVAL = Duration.ofMinutes(1);
+    /** A restart of the next leader extends the retention of the keys by at most this and its downtime. */
+    private static final Duration MAX_CLOCK_INTERVAL = Duration.ofSeconds(10);
 
     private final ReplicationContext context;
     private final KeyOptions options;
@@ -37,13 +38,13 @@ final class KeyRunWriter {
 
     private boolean isProposing;
 
-    KeyRunWriter(ReplicationContext context, Leader leader) {
+    KeyRunWriter(ReplicationContext context, Leader leader, long manifestNanos) {
         this.context = context;
         this.leader = leader;
         options = context.options().keys();
         blocks = new QuorumWriter(context, leader.getRecord(), LogKind.KEY_BLOCKS);
         clockOffsetNanos =
-                leader.getRecord().keys().clockNanos() - context.loop().getNanos();
+                leader.getRecord().keys().clockNanos() - manifestNanos;
     }
 
     void stop() {

@@ -24,11 +24,12 @@ public final class Leader {
     private boolean isProposing;
     private boolean isStopped;
 
-    Leader(ReplicationContext context, ShardRecord record) {
+    /** {@code manifestNanos} is when this node first saw the key manifest of {@code record}. */
+    Leader(ReplicationContext context, ShardRecord record, long manifestNanos) {
         this.context = context;
         this.record = record;
         writer = new QuorumWriter(context, record, LogKind.ENTRIES);
-        keyRunWriter = new KeyRunWriter(context, this);
+        keyRunWriter = new KeyRunWriter(context, this, manifestNanos);
     }
 
     /** Takes a newer, unclaimed record of the same epoch. */

@@ -254,6 +254,11 @@ public final class PeerMonitor {
         return findStatus(replica).map(PeerProtocol.NodeStatus::isWritable).orElse(true);
     }
 
+    /** Returns false only for a live node whose idempotency keys fill their part of its disk. */
+    public boolean mayHaveRoomForKeys(Replica replica) {
+        return findStatus(replica).map(PeerProtocol.NodeStatus::hasRoomForKeys).orElse(true);
+    }
+
     /** Returns whether a live node reports a disk that does not keep up with its appends. */
     boolean hasSlowDisk(Replica replica) {
         return findStatus(replica).filter(PeerProtocol.NodeStatus::isSlow).isPresent();

@@ -69,6 +69,7 @@ public final class PeerProtocol {
             long headroomBytes,
             boolean isLowOnSpace,
             boolean hasRoomForDdl,
+            boolean hasRoomForKeys,
             boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,

@@ -40,6 +40,9 @@ public final class Shard<R extends LeaderRole> {
     private @Nullable Recovery recovery;
     private boolean isProposing;
 
+    /** When this node first saw the record's key manifest. The manifest's clock was read before that. */
+    private long manifestNanos;
+
     /** The committed end when this node last stopped leading. */
     private long formerCommittedEnd;
 
@@ -50,6 +53,7 @@ public final class Shard<R extends LeaderRole> {
         this.context = context;
         this.service = service;
         this.record = record;
+        manifestNanos = context.loop().getNanos();
         policy = new ResealPolicy(context);
         backfill = new Backfill(context, record);
         applyRecord(record);
@@ -73,6 +77,9 @@ public final class Shard<R extends LeaderRole> {
     public void applyRecord(ShardRecord newRecord) {
         checkSuccessor(newRecord);
         boolean isNewEpoch = newRecord.epoch().number() != record.epoch().number();
+        if (!newRecord.keys().equals(record.keys())) {
+            manifestNanos = context.loop().getNanos();
+        }
         record = newRecord;
         if (isNewEpoch) {
             leaderDurableEnd = 0;
@@ -93,7 +100,7 @@ public final class Shard<R extends LeaderRole> {
             leader.setRecord(record);
         } else if (record.epoch().getLeader().equals(context.self())) {
             LOGGER.info("leading shard {} in {}", record.shard(), record.epoch());
-            leader = new Leader(context, record);
+            leader = new Leader(context, record, manifestNanos);
         }
         backfill.stop();
         backfill = new Backfill(context, record);

@@ -139,14 +139,21 @@ public final class EntryStore {
     public void updateDiskSpace() {
         // A disk that was full writes entries that are trimmed already.
         if (hasDiscardedEntries || !wal.isWritable()) {
-            hasDiscardedEntries = !wal.reclaimSegments(key -> {
-                EpochLog log = findLog(key);
-                return log != null && key.position() >= log.getFirstPosition();
-            });
+            hasDiscardedEntries = !wal.reclaimSegments(this::isRetained);
         }
         wal.setReservedBytes(streamHistories()
                 .mapToLong(history -> history.getKeyedRecords().estimateStoredBytes())
                 .sum());
+    }
+
+    /** See {@link WriteAheadLog#computeKeyUsage}. */
+    public double computeKeyDiskUsage() {
+        return wal.computeKeyUsage(this::isRetained);
+    }
+
+    private boolean isRetained(EntryKey key) {
+        EpochLog log = findLog(key);
+        return log != null && key.position() >= log.getFirstPosition();
     }
 
     public void expireWriteRecords(Duration retention) {

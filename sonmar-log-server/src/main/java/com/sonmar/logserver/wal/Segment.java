@@ -101,6 +101,11 @@ final class Segment {
                 .anyMatch(end -> isRetained.test(end.getKey().toKey(end.getValue() - 1)));
     }
 
+    /** All entries of a segment are of one kind. */
+    boolean hasKind(LogKind kind) {
+        return !endPositions.isEmpty() && endPositions.keySet().iterator().next().kind() == kind;
+    }
+
     long getFileBytes() {
         return fileBytes;
     }

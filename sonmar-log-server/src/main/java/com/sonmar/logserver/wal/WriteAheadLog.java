@@ -409,6 +409,16 @@ public final class WriteAheadLog {
         return slowBatchNanos / 1e9;
     }
 
+    /** Returns the fraction of their limit, half of the log's capacity, that the idempotency keys use or have reserved, at most 1. */
+    public double computeKeyUsage(Predicate<EntryKey> isRetained) {
+        long keyBytes = reservedBytes
+                + segments.values().stream()
+                        .filter(segment -> segment.hasKind(LogKind.KEY_BLOCKS) && segment.hasRetainedEntry(isRetained))
+                        .mapToLong(Segment::getScanEndOffset)
+                        .sum();
+        return Math.min(1, 2.0 * keyBytes / Math.max(1, pool.getFreeBytes() + getUsedBytes()));
+    }
+
     public long getUsedBytes() {
         return segments.values().stream().mapToLong(Segment::getFileBytes).sum();
     }

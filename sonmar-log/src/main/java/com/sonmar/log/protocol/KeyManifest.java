@@ -8,7 +8,7 @@ import java.util.List;
  * follows the number of epochs, not that of keys.
  *
  * @param endPosition the blocks hold every unexpired key of the entries before this position
- * @param clockNanos the shard's clock, which each leader continues with its own elapsed time, so it never runs fast
+ * @param clockNanos the shard's clock, which each leader continues from when its node first saw this value, so it never runs fast
  * @param ranges the blocks, oldest first
  */
 public record KeyManifest(long endPosition, long clockNanos, List<BlockRange> ranges) {

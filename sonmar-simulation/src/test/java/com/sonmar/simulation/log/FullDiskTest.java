@@ -110,6 +110,24 @@ class FullDiskTest {
         assertThat(writer.appendNewKeys(10_000)).isGreaterThan(500).isGreaterThan(initialCount * 9 / 10);
     }
 
+    @Test
+    void keysLeaveRoomForWritesWithoutAKey() {
+        limitDisks(cluster.hosts);
+        do {
+            writer.appendNewKeys(10_000);
+            writer.trimLog();
+        } while (writer.appendNewKeys(1) > 0);
+
+        for (int round = 0; round < 10; round++) {
+            for (int index = 0; index < CAPACITY_BYTES / 5 / 1000; index++) {
+                assertThat(scheduler.getResult(Commits.commitPart(client, index % SHARD_COUNT, 1000)))
+                        .isInstanceOf(CommitResult.Committed.class);
+            }
+            writer.trimLog();
+        }
+        writer.assertRetriesGetOriginalResults();
+    }
+
     @ParameterizedTest(name = "entries of {0} bytes")
     @ValueSource(ints = {1000, 100_000})
     void leavesRoomForATrimAfterABurstBetweenTwoHeartbeats(int payloadBytes) {

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.protocol.CommitRecord;
+import com.sonmar.logserver.LogServerSettings;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idempotency keys whose entries are trimmed, so that only key blocks hold them. */
 class KeyRunTest {
@@ -86,6 +90,33 @@ class KeyRunTest {
 
         assertThat(writer.appendNewKeys(200)).isEqualTo(200);
         assertThat(cluster.getLeader(COMMIT_SHARD)).isSameAs(leader);
+    }
+
+    @ParameterizedTest(name = "restart: {0}")
+    @ValueSource(booleans = {false, true})
+    void expiresKeysOnTimeAlthoughTheLeaderChangesEveryFewSeconds(boolean isRestart) {
+        LogCluster failingCluster =
+                new LogCluster(scheduler, 3, SHARD_COUNT, Map.of(LogServerSettings.IDEMPOTENCY_RETENTION.key(), "2m"));
+        failingCluster.waitUntilReady();
+        KeyedWriter keyedWriter = new KeyedWriter(failingCluster);
+        keyedWriter.appendNewKeys(10);
+        keyedWriter.trimLog();
+
+        for (int round = 1; round <= 36; round++) {
+            LogHost leader = failingCluster.getLeader(COMMIT_SHARD);
+            if (isRestart && round % 4 == 0) {
+                leader.kill();
+                leader.start();
+            } else {
+                leader.pause(Duration.ofSeconds(3));
+            }
+            scheduler.runFor(Duration.ofSeconds(7));
+            if (round == 15) {
+                keyedWriter.assertRetriesGetOriginalResults();
+            }
+        }
+
+        assertThat(keyedWriter.commit(0)).isInstanceOf(CommitResult.Committed.class);
     }
 
     @Test
