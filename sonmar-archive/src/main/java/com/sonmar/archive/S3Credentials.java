@@ -1,8 +1,13 @@
 package com.sonmar.archive;
 
+import com.google.common.base.Suppliers;
 import com.sonmar.common.settings.Settings;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -13,6 +18,7 @@ import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsPro
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -24,53 +30,95 @@ import software.amazon.awssdk.services.sts.auth.StsAssumeRoleCredentialsProvider
 import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 
-/** The credentials of the configured source. There is no chain of sources, so a metadata service is asked only if it is named. Thread-safe. */
+/**
+ * The credentials of the configured source. There is no chain of sources, so a metadata service is asked only if it is named.
+ * Temporary credentials are renewed in the background, so a source that hangs delays no request while they are valid. Thread-safe.
+ */
 final class S3Credentials implements AutoCloseable {
     private static final String SESSION_NAME = "sonmar";
 
+    /** All requests that are in flight fail together when their credentials expire. */
+    private static final Duration MIN_DISCARD_INTERVAL = Duration.ofSeconds(1);
+
     private final Settings settings;
     private final SdkHttpClient httpClient;
-    private final Deque<SdkAutoCloseable> resources = new ArrayDeque<>();
-    private final AwsCredentialsProvider provider;
+    private final Deque<SdkAutoCloseable> stsClients = new ArrayDeque<>();
+    private final Supplier<StsClient> anonymousClient;
+    private final Supplier<StsClient> sourceClient;
+    private volatile Providers providers;
+    private long nextDiscardNanos = System.nanoTime();
+
+    /** {@code effective} is {@code source}, unless a role is assumed. Each caches its temporary credentials. */
+    private record Providers(AwsCredentialsProvider source, AwsCredentialsProvider effective) {
+        List<SdkAutoCloseable> listCaches() {
+            return Stream.of(source, effective)
+                    .distinct()
+                    .filter(SdkAutoCloseable.class::isInstance)
+                    .map(SdkAutoCloseable.class::cast)
+                    .toList();
+        }
+    }
 
     S3Credentials(Settings settings, SdkHttpClient httpClient) {
         this.settings = settings;
         this.httpClient = httpClient;
-        AwsCredentialsProvider source = createSource();
-        String roleArn = settings.get(ArchiveSettings.ROLE_ARN);
-        provider = roleArn.isEmpty()
-                ? source
-                : addResource(StsAssumeRoleCredentialsProvider.builder()
-                        .stsClient(createStsClient(source))
-                        .refreshRequest(request -> request.roleArn(roleArn).roleSessionName(SESSION_NAME))
-                        .build());
+        anonymousClient = Suppliers.memoize(() -> createStsClient(AnonymousCredentialsProvider.create()));
+        sourceClient = Suppliers.memoize(() -> createStsClient(() -> providers.source().resolveCredentials()));
+        providers = createProviders();
     }
 
-    /** Blocks while temporary credentials are renewed. */
+    /** Blocks while temporary credentials are absent or about to expire. */
     AwsCredentials resolveCredentials() {
         try {
-            return provider.resolveCredentials();
+            return providers.effective().resolveCredentials();
         } catch (SdkServiceException e) {
             // Its HTTP status would be taken for that of the object, such as a missing one.
             throw SdkClientException.create("could not get credentials: " + e.getMessage(), e);
         }
     }
 
+    /** Discards credentials that the store has rejected as expired. Returns false if the source has no others. */
+    synchronized boolean discardCredentials() {
+        List<SdkAutoCloseable> caches = providers.listCaches();
+        if (!caches.isEmpty() && System.nanoTime() - nextDiscardNanos >= 0) {
+            nextDiscardNanos = System.nanoTime() + MIN_DISCARD_INTERVAL.toNanos();
+            providers = createProviders();
+            caches.forEach(SdkAutoCloseable::close);
+        }
+        return !caches.isEmpty();
+    }
+
     @Override
-    public void close() {
-        resources.forEach(SdkAutoCloseable::close);
+    public synchronized void close() {
+        providers.listCaches().forEach(SdkAutoCloseable::close);
+        stsClients.forEach(SdkAutoCloseable::close);
+    }
+
+    private Providers createProviders() {
+        AwsCredentialsProvider source = createSource();
+        String roleArn = settings.get(ArchiveSettings.ROLE_ARN);
+        return new Providers(
+                source,
+                roleArn.isEmpty()
+                        ? source
+                        : StsAssumeRoleCredentialsProvider.builder()
+                                .stsClient(sourceClient.get())
+                                .refreshRequest(request -> request.roleArn(roleArn).roleSessionName(SESSION_NAME))
+                                .asyncCredentialUpdateEnabled(true)
+                                .build());
     }
 
     private AwsCredentialsProvider createSource() {
         return switch (settings.get(ArchiveSettings.CREDENTIALS)) {
             case "environment" -> EnvironmentVariableCredentialsProvider.create();
-            case "container" -> addResource(ContainerCredentialsProvider.create());
-            case "instance-profile" -> addResource(InstanceProfileCredentialsProvider.create());
+            case "container" -> ContainerCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+            case "instance-profile" -> InstanceProfileCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
             case "web-identity" ->
-                addResource(StsWebIdentityTokenFileCredentialsProvider.builder()
-                        .stsClient(createStsClient(AnonymousCredentialsProvider.create()))
+                StsWebIdentityTokenFileCredentialsProvider.builder()
+                        .stsClient(anonymousClient.get())
                         .roleSessionName(SESSION_NAME)
-                        .build());
+                        .asyncCredentialUpdateEnabled(true)
+                        .build();
             default -> {
                 String accessKey = settings.get(ArchiveSettings.ACCESS_KEY);
                 String secretKey = settings.get(ArchiveSettings.SECRET_KEY);
@@ -83,20 +131,18 @@ final class S3Credentials implements AutoCloseable {
         };
     }
 
+    /** The store retries its request, within its own timeout. */
     private StsClient createStsClient(AwsCredentialsProvider source) {
         StsClientBuilder builder = StsClient.builder()
                 .region(Region.of(settings.get(ArchiveSettings.REGION)))
                 .credentialsProvider(source::resolveCredentials)
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(overrides ->
-                        overrides.defaultProfileFile(ProfileFile.aggregator().build()))
+                        overrides.retryStrategy(AwsRetryStrategy.doNotRetry()).defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClient(httpClient);
         settings.get(ArchiveSettings.STS_ENDPOINT).stream().findFirst().ifPresent(builder::endpointOverride);
-        return addResource(builder.build());
-    }
-
-    private <T extends SdkAutoCloseable> T addResource(T resource) {
-        resources.push(resource);
-        return resource;
+        StsClient client = builder.build();
+        stsClients.push(client);
+        return client;
     }
 }

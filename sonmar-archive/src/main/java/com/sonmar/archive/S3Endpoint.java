@@ -113,6 +113,10 @@ final class S3Endpoint implements AutoCloseable {
         return successCount.get();
     }
 
+    S3Credentials getCredentials() {
+        return credentials;
+    }
+
     S3Client getClient() {
         return client;
     }

@@ -19,11 +19,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.SdkSystemSetting;
 
 /** Credentials, checksums and encryption, against one loopback server that stands in for S3, the token service and a container's agent. */
@@ -35,6 +38,8 @@ class ObjectStoreAccessTest {
     private final Map<String, String> settings = new HashMap<>();
     private final List<String> propertyNames = new ArrayList<>();
     private volatile Duration tokenLifetime = Duration.ofHours(1);
+    private volatile String expiredToken = "";
+    private volatile CompletableFuture<Void> renewalRelease = CompletableFuture.completedFuture(null);
     private HttpServer server;
     private String url;
 
@@ -44,11 +49,18 @@ class ObjectStoreAccessTest {
         server.createContext("/sonmar", exchange -> {
             exchange.getRequestBody().readAllBytes();
             objectRequests.add(exchange.getRequestHeaders());
-            sendReply(exchange, "x");
+            if (expiredToken.equals(exchange.getRequestHeaders().getFirst("x-amz-security-token"))) {
+                sendReply(exchange, 400, "<Error><Code>ExpiredToken</Code><Message>expired</Message></Error>");
+            } else {
+                sendReply(exchange, "x");
+            }
         });
         server.createContext("/", exchange -> {
             String form = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             tokenRequests.add(form + " " + exchange.getRequestHeaders().getFirst("Authorization"));
+            if (tokenRequests.size() > 1) {
+                renewalRelease.join();
+            }
             sendReply(exchange, """
                     <%1$sResponse><%1$sResult><Credentials><AccessKeyId>role-key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
                     <SessionToken>token-%2$d</SessionToken><Expiration>%3$s</Expiration></Credentials></%1$sResult></%1$sResponse>""".formatted(
@@ -60,6 +72,7 @@ class ObjectStoreAccessTest {
                 "/agent",
                 exchange -> sendReply(exchange, """
                 {"AccessKeyId": "task-key", "SecretAccessKey": "secret", "Token": "task-token", "Expiration": "%s"}""".formatted(Instant.now().plus(tokenLifetime))));
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
         url = "http://127.0.0.1:" + server.getAddress().getPort();
         settings.putAll(Map.of("object-store.endpoints", url, "object-store.sts-endpoint", url));
@@ -68,6 +81,7 @@ class ObjectStoreAccessTest {
     @AfterEach
     void stopServer() {
         propertyNames.forEach(System::clearProperty);
+        renewalRelease.complete(null);
         server.stop(0);
     }
 
@@ -123,19 +137,20 @@ class ObjectStoreAccessTest {
 
     @Test
     void renewsTheCredentialsOfAWebIdentity(@TempDir Path directory) throws IOException {
-        setProperty(
-                SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE,
-                Files.writeString(directory.resolve("token"), "pod-token").toString());
-        setProperty(SdkSystemSetting.AWS_ROLE_ARN, "pod-role");
-        settings.put("object-store.credentials", "web-identity");
+        useWebIdentity(directory);
         tokenLifetime = Duration.ofSeconds(30);
-        writeAndRead();
+        Instant expiry = Instant.now().plus(tokenLifetime);
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            do {
+                assertThat(Instant.now()).isBefore(expiry);
+                store.read(store.toLocation("key"));
+            } while ("token-1".equals(listHeaderValues("x-amz-security-token").getLast()));
+        }
 
         assertThat(tokenRequests)
                 .allSatisfy(form -> assertThat(form).contains("RoleArn=pod-role", "WebIdentityToken=pod-token"));
         assertThat(listHeaderValues("x-amz-security-token"))
-                .doesNotContainNull()
-                .doesNotHaveDuplicates();
+.doesNotContainNull().startsWith("token-1");
     }
 
     @Test
@@ -147,6 +162,61 @@ class ObjectStoreAccessTest {
             assertThatThrownBy(() -> store.readIfExists(store.toLocation("key")))
                     .hasMessageContaining("could not get credentials");
         }
+    }
+
+    @ParameterizedTest(name = "write: {0}")
+    @ValueSource(booleans = {false, true})
+    void repeatsARequestWithNewCredentialsAfterExpiredToken(boolean isWrite) {
+        settings.put("object-store.role-arn", "archive-role");
+        expiredToken = "token-1";
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            if (isWrite) {
+                store.write(store.toLocation("key"), CONTENT);
+            } else {
+                store.read(store.toLocation("key"));
+            }
+        }
+
+        assertThat(listHeaderValues("x-amz-security-token")).containsExactly("token-1", "token-2");
+    }
+
+    @Test
+    void expiredFixedTokenFailsAtOnce() {
+        settings.put("object-store.session-token", "fixed");
+        expiredToken = "fixed";
+
+        assertThatThrownBy(this::writeAndRead).hasMessageContaining("(attempts: 1)");
+    }
+
+    /** The renewal of credentials of 2 minutes is due at once. */
+    @ParameterizedTest(name = "web identity: {0}")
+    @ValueSource(booleans = {false, true})
+    void hungTokenServiceDelaysNoRequestWhileTheCredentialsAreValid(boolean isWebIdentity, @TempDir Path directory)
+            throws IOException {
+        if (isWebIdentity) {
+            useWebIdentity(directory);
+        } else {
+            settings.put("object-store.role-arn", "archive-role");
+        }
+        tokenLifetime = Duration.ofMinutes(2);
+        renewalRelease = new CompletableFuture<>();
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            while (tokenRequests.size() < 2) {
+                store.read(store.toLocation("key"));
+            }
+            store.read(store.toLocation("key"));
+
+            // A request that had waited for the renewal's timeout would have been followed by another renewal.
+            assertThat(tokenRequests).hasSize(2);
+        }
+    }
+
+    private void useWebIdentity(Path directory) throws IOException {
+        setProperty(
+                SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE,
+                Files.writeString(directory.resolve("token"), "pod-token").toString());
+        setProperty(SdkSystemSetting.AWS_ROLE_ARN, "pod-role");
+        settings.put("object-store.credentials", "web-identity");
     }
 
     private void writeAndRead() {
@@ -172,9 +242,13 @@ class ObjectStoreAccessTest {
     }
 
     private static void sendReply(HttpExchange exchange, String body) throws IOException {
+        sendReply(exchange, 200, body);
+    }
+
+    private static void sendReply(HttpExchange exchange, int status, String body) throws IOException {
         try (exchange) {
             byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(200, bytes.length);
+            exchange.sendResponseHeaders(status, bytes.length);
             exchange.getResponseBody().write(bytes);
         }
     }
