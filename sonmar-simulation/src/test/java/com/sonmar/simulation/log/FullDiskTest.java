@@ -117,6 +117,8 @@ class FullDiskTest {
             writer.appendNewKeys(10_000);
             writer.trimLog();
         } while (writer.appendNewKeys(1) > 0);
+        // The part of the refused commit is trimmed only after the staging timeout.
+        scheduler.runFor(Duration.ofMinutes(2));
 
         for (int round = 0; round < 10; round++) {
             for (int index = 0; index < CAPACITY_BYTES / 5 / 1000; index++) {
