@@ -37,7 +37,7 @@ groups:
         expr: sonmar_log_idempotency_usage > 0.7
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Idempotency keys on {{ $labels.instance }} use {{ $value | humanizePercentage }} of their memory."}
+        annotations: {summary: "Idempotency keys on {{ $labels.instance }} use {{ $value | humanizePercentage }} of their heap or disk space."}
       - alert: SonmarWorkerSpilling
         expr: sonmar_worker_spilled_bytes > 0
         for: 15m

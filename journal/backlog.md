@@ -79,6 +79,6 @@ That phase came earlier in its run, so compilation may explain a part. Reads of 
 - The first 10 s of an overload fill the clients' pools. An earlier refusal would fail panels in a failover.
 - The refused views have to read the rows that they missed, so the workers stayed saturated for 15 to 20 s after an overload of 45 s. The target is 10 s. A view whose changes have been freed starts over.
 - If the fixed costs or the reads of the log saturate a worker, all shapes are late alike. Refusals then save no rows, and only the run with 8,000 queries/s has exercised that.
-- The analysts' timeouts probably come from the gateway's queue. It serves the newest first once one has waited 10 s, so in a closed loop the oldest wait for their full minute, and then start together. Doing so only while clients leave the queue is untried.
+- The analysts' timeouts probably come from the gateway's queue. It serves the newest first once one has waited 10 s, so in a closed loop the oldest wait for their full minute, and then start together. [Since solved](bugs/query-queue-starves-oldest.md).
 - The loss of one worker moves all views of its group to the other one, from their checkpoints. The group could keep its other views and ask the lost worker's replica, but it now divides its shards anew, and is cold until it has loaded them.
 - The varied workload was not run with these rules.

@@ -25,4 +25,4 @@ A round with 320,000 uniform updates took 2.7 to 3.1 s, against 1.5 to 2.8 s. Th
 A round decodes the summary's columns in each row group that it deletes from, so uniform updates make it read the whole table. At the measured second for 32M rows, a billion keys would add about 30 s to a round of 30 s.
 That is the size at which the summary matters most. The tiering nodes would need copies of those columns with access by row, as workers have, or the log would have to carry previous versions.
 
-A corrupt cell file is reported only by the gateway's read, which a keyed table does not use. Its queries then scan until a compaction meets the file.
+A corrupt cell file was reported only by the gateway's read, which a keyed table does not use. [Workers now report it too](bugs/keyed-summary-damage-is-not-reported.md).

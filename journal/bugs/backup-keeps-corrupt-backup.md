@@ -4,5 +4,5 @@
 - **How it showed:** With an unchanged catalog, the call succeeded although the only backup was unreadable.
 - **Cause:** It checked only that a backup of the latest version was listed.
 - **Fix:** It reads the newest backup, and stores the latest catalog if that one is corrupt.
-- **Cost:** One more read for each call. The periodic job still replaces a corrupt backup only after a catalog change.
+- **Cost:** One more read for each call. The periodic job has since come to write its backup at each run: on separate processes, with an interval of 5 s and an unchanged catalog, it had replaced a corrupt one after 12 s.
 - **Test:** `BackupLogTest.backupProcedureReplacesACorruptBackupOfTheLatestVersion`.

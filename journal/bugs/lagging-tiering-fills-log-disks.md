@@ -12,6 +12,6 @@ Eight clients wrote to a keyed and an append-only table until three log disks of
 
 Each of 2,380 acknowledged writes was stored once, and none of 545 that failed with `53100`. Sixteen failed with `40003`, and had no duplicate rows. With tiering stopped, reads of the full log were right.
 
-**Limit.** Idempotency keys that fill a disk by themselves keep it full until they expire.
+**Limit.** Idempotency keys that filled a disk by themselves kept it full until they expired. They [now have a limit](idempotency-keys-fill-log-disks.md).
 
 **Test.** `FullDiskTest`, `SystemScenarioTest.untieredRowsOutlastManyRetentionPeriods` and `NodeLifecycleTest.fullLogDisksRefuseWritesAndServeReads`.

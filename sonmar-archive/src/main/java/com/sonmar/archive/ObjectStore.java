@@ -249,7 +249,8 @@ public final class ObjectStore implements AutoCloseable {
                         && (status != NOT_FOUND || state == SqlState.UNDEFINED_FILE || hasErrorCode(e, "NoSuchBucket"))
                         && !hasErrorCode(e, "RequestTimeout")
                         && !hasErrorCode(e, S3Endpoint.CLOCK_SKEW_CODE)
-                        && !(hasErrorCode(e, "ExpiredToken") && endpoint.getCredentials().discardCredentials());
+                        && !(hasErrorCode(e, "ExpiredToken")
+                                && endpoint.getCredentials().discardCredentials());
                 if (isPermanent || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
                             state,

@@ -63,7 +63,8 @@ final class S3Credentials implements AutoCloseable {
         this.settings = settings;
         this.httpClient = httpClient;
         anonymousClient = Suppliers.memoize(() -> createStsClient(AnonymousCredentialsProvider.create()));
-        sourceClient = Suppliers.memoize(() -> createStsClient(() -> providers.source().resolveCredentials()));
+        sourceClient =
+                Suppliers.memoize(() -> createStsClient(() -> providers.source().resolveCredentials()));
         providers = createProviders();
     }
 
@@ -103,7 +104,8 @@ final class S3Credentials implements AutoCloseable {
                         ? source
                         : StsAssumeRoleCredentialsProvider.builder()
                                 .stsClient(sourceClient.get())
-                                .refreshRequest(request -> request.roleArn(roleArn).roleSessionName(SESSION_NAME))
+                                .refreshRequest(
+                                        request -> request.roleArn(roleArn).roleSessionName(SESSION_NAME))
                                 .asyncCredentialUpdateEnabled(true)
                                 .build());
     }
@@ -111,8 +113,14 @@ final class S3Credentials implements AutoCloseable {
     private AwsCredentialsProvider createSource() {
         return switch (settings.get(ArchiveSettings.CREDENTIALS)) {
             case "environment" -> EnvironmentVariableCredentialsProvider.create();
-            case "container" -> ContainerCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
-            case "instance-profile" -> InstanceProfileCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+            case "container" ->
+                ContainerCredentialsProvider.builder()
+                        .asyncCredentialUpdateEnabled(true)
+                        .build();
+            case "instance-profile" ->
+                InstanceProfileCredentialsProvider.builder()
+                        .asyncCredentialUpdateEnabled(true)
+                        .build();
             case "web-identity" ->
                 StsWebIdentityTokenFileCredentialsProvider.builder()
                         .stsClient(anonymousClient.get())
@@ -137,8 +145,9 @@ final class S3Credentials implements AutoCloseable {
                 .region(Region.of(settings.get(ArchiveSettings.REGION)))
                 .credentialsProvider(source::resolveCredentials)
                 .defaultsMode(DefaultsMode.STANDARD)
-                .overrideConfiguration(overrides ->
-                        overrides.retryStrategy(AwsRetryStrategy.doNotRetry()).defaultProfileFile(ProfileFile.aggregator().build()))
+                .overrideConfiguration(overrides -> overrides
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClient(httpClient);
         settings.get(ArchiveSettings.STS_ENDPOINT).stream().findFirst().ifPresent(builder::endpointOverride);
         StsClient client = builder.build();

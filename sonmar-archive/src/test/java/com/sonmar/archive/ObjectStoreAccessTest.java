@@ -150,7 +150,8 @@ class ObjectStoreAccessTest {
         assertThat(tokenRequests)
                 .allSatisfy(form -> assertThat(form).contains("RoleArn=pod-role", "WebIdentityToken=pod-token"));
         assertThat(listHeaderValues("x-amz-security-token"))
-.doesNotContainNull().startsWith("token-1");
+                .doesNotContainNull()
+                .startsWith("token-1");
     }
 
     @Test

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Expiry;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.IntegerRange;
 import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.archive.maintenance.MaintenanceHints;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.archive.summary.SummaryDemand;
 import com.sonmar.common.error.SonmarException;
@@ -41,7 +42,7 @@ final class SummaryAdvisor implements AutoCloseable {
     private static final long SAMPLE_MICROS = 2 * SummaryTimes.DAY;
 
     private final Archive archive;
-    private final MaintenanceClient maintenance;
+    private final MaintenanceHints hints;
     private final long minRowCount;
 
     /** A query that finds the queue full is not counted; a frequent one is counted later. */
@@ -57,13 +58,11 @@ final class SummaryAdvisor implements AutoCloseable {
     /** The {@code now()} of each shape's first query, which may be recorded several times. */
     private final Map<Shape, Long> firstMicrosByShape = createExpiringMap(Duration.ofDays(1));
 
-    private final Map<MaintenanceRequest, Boolean> sentRequests = createExpiringMap(Duration.ofSeconds(10));
-
     private record Shape(long tableId, SummaryDefinition definition) {}
 
     SummaryAdvisor(Archive archive, MaintenanceClient maintenance, Settings settings) {
         this.archive = archive;
-        this.maintenance = maintenance;
+        hints = new MaintenanceHints(maintenance);
         minRowCount = settings.get(CoordinatorSettings.SUMMARY_MIN_ROWS);
     }
 
@@ -79,14 +78,13 @@ final class SummaryAdvisor implements AutoCloseable {
                 && archive.loadSnapshot(table).getRowCount() >= minRowCount) {
             submitTask(() -> SummaryQuery.analyze(fragment)
                     .flatMap(query -> findDemand(table, query))
-                    .ifPresent(demand -> sendRequest(
+                    .ifPresent(demand -> hints.sendHint(
                             new MaintenanceRequest.Summarize(table.definition().id(), demand))));
         }
     }
 
     void reportDamage(TableEntry table, SummaryDefinition definition) {
-        submitTask(() -> sendRequest(
-                new MaintenanceRequest.DropSummary(table.definition().id(), definition)));
+        hints.sendHint(new MaintenanceRequest.DropSummary(table.definition().id(), definition));
     }
 
     @Override
@@ -146,12 +144,6 @@ final class SummaryAdvisor implements AutoCloseable {
     private static TimeRanges selectSample(TimeRanges times) {
         long end = times.getEnd(times.getRangeCount() - 1);
         return times.intersect(TimeRanges.of(end - SAMPLE_MICROS, end));
-    }
-
-    private void sendRequest(MaintenanceRequest request) {
-        if (sentRequests.putIfAbsent(request, true) == null) {
-            maintenance.sendHint(request);
-        }
     }
 
     private void submitTask(Runnable task) {

@@ -1,7 +1,9 @@
 package com.sonmar.dispatch;
 
+import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Connects a worker's cache to those of the other serving workers. Thread-safe. */
@@ -35,12 +38,15 @@ public final class WorkerPeers implements CachePeers {
     private final HedgeBudget hedgeBudget = new HedgeBudget(System::nanoTime);
     private final CacheCaller caller;
     private final PreloadBatcher preloads;
+    private final Consumer<MaintenanceRequest> hintSender;
 
     public WorkerPeers(
             WorkerClient workers,
             Member self,
             MemoryPool memory,
-            BiFunction<CacheRequest, MemoryBudget, CacheResult> localCache) {
+            BiFunction<CacheRequest, MemoryBudget, CacheResult> localCache,
+            Consumer<MaintenanceRequest> hintSender) {
+        this.hintSender = hintSender;
         this.workers = workers;
         caller = new CacheCaller(workers, self, memory, localCache);
         directory = workers.getDirectory();
@@ -124,6 +130,11 @@ public final class WorkerPeers implements CachePeers {
             });
             return CacheResult.of(CacheOutcome.FROM_SUMMARY, output.readCounts().archiveRowCount(), batches);
         }
+    }
+
+    @Override
+    public void reportDamagedSummary(long tableId, SummaryDefinition definition) {
+        hintSender.accept(new MaintenanceRequest.DropSummary(tableId, definition));
     }
 
     @Override

@@ -75,7 +75,8 @@ class DeltaFanOutTest implements RpcClient {
                     new Settings(Map.of("cache.replica-count", "1"))),
             WORKERS.getFirst(),
             new MemoryPool(1 << 24, 1 << 20, null),
-            (request, _) -> computePart(request));
+            (request, _) -> computePart(request),
+            _ -> {});
 
     /** Receives the page with which a healthy worker would answer. */
     private Function<ScanPage, CompletableFuture<ScanPage>> faultyWorker = CompletableFuture::completedFuture;

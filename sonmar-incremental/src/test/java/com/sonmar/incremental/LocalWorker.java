@@ -1,5 +1,6 @@
 package com.sonmar.incremental;
 
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CachePeers;
@@ -44,6 +45,11 @@ public final class LocalWorker implements CachePeers, AutoCloseable {
     @Override
     public List<Member> listStandbys(int placementKey) {
         return List.of();
+    }
+
+    @Override
+    public void reportDamagedSummary(long tableId, SummaryDefinition definition) {
+        throw new AssertionError("a summary of table %d was reported as damaged".formatted(tableId));
     }
 
     @Override

@@ -257,8 +257,10 @@ public final class LogServer {
                 .filter(shard -> shard != null && shard.isLeader())
                 .count();
         keyDiskUsage = context.store().computeKeyDiskUsage();
-        idempotencyUsage = Math.max(keyDiskUsage, (double) context.store().getHeapBytes()
-                / context.options().keys().maxHeapBytes());
+        idempotencyUsage = Math.max(
+                keyDiskUsage,
+                (double) context.store().getHeapBytes()
+                        / context.options().keys().maxHeapBytes());
     }
 
     private void refreshIfStale(int index) {

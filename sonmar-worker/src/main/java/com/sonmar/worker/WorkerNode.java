@@ -5,6 +5,8 @@ import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.archive.maintenance.MaintenanceHints;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -179,7 +181,12 @@ public final class WorkerNode implements RoleService {
                                 context.dataDirectory().toFile().getUsableSpace() / 3)),
                 log,
                 tails,
-                new WorkerPeers(workers, context.self(), resources.memory(), this::callCache),
+                new WorkerPeers(
+                        workers,
+                        context.self(),
+                        resources.memory(),
+                        this::callCache,
+                        new MaintenanceHints(new MaintenanceClient(context.rpcClient(), context.metadata()))::sendHint),
                 this::scanHistory,
                 settings);
         followers =

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.request;
 
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.Member;
 import java.util.List;
@@ -18,6 +19,9 @@ public interface CachePeers {
 
     /** Runs {@code scan} on the scan pool, ahead of long queries. */
     CacheResult runScan(SplitScan scan, MemoryBudget memory);
+
+    /** Asks the table's tiering task to build a summary again, whose file of cells is missing or corrupt. It does not block. */
+    void reportDamagedSummary(long tableId, SummaryDefinition definition);
 
     /** Returns a view's owners in the other serving groups. */
     List<Member> listStandbys(int placementKey);

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.summary.SummaryIndex;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -28,6 +29,7 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Computes a view's first state from the cheapest source: the view of a nearby window, a summary, a cube, or the segments alone. */
@@ -184,8 +186,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         List<CellScan> scans;
         try {
             scans = Stream.of(false, true)
-                    .flatMap(isRemoval ->
-                            read.listCellScans(archive, isRemoval).stream().map(scan -> new CellScan(scan, isRemoval)))
+                    .flatMap(isRemoval -> readCells(read, () -> read.listCellScans(archive, isRemoval)).stream()
+                            .map(scan -> new CellScan(scan, isRemoval)))
                     .toList();
         } catch (SonmarException e) {
             return List.of(CacheResult.of(CacheOutcome.FAILED));
@@ -194,12 +196,26 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                 scans,
                 scans.size(),
                 cells -> CacheResult.catchFailure(() -> {
-                    CacheResult states = stepper.peers().runScan(cells.scan, memory);
+                    CacheResult states = readCells(read, () -> stepper.peers().runScan(cells.scan, memory));
                     return cells.isRemoval
                             ? CacheResult.ofDelta(
                                     states.getOutcome(), states.summary().readRowCount(), List.of(), states.batches())
                             : states;
                 }));
+    }
+
+    /** Runs {@code reader}, which reads only files of the summary, and reports a missing or corrupt one. */
+    private <T> T readCells(SummaryRead read, Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (SonmarException e) {
+            if (ObjectStore.isDamage(e)) {
+                stepper.peers()
+                        .reportDamagedSummary(
+                                read.layout().table().id(), read.layout().definition());
+            }
+            throw e;
+        }
     }
 
     /** Returns the read with which a view of {@code version} would start. */

@@ -4,6 +4,7 @@ import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.schema.SummaryDefinition;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.LocalWorker;
@@ -151,6 +152,11 @@ class ViewMemoryTest implements CachePeers {
     public List<Member> listStandbys(int placementKey) {
         NodeAddress address = new NodeAddress("127.0.0.1", 1);
         return List.of(new Member("standby", Role.WORKER, standbyIncarnation, "zone", address, address));
+    }
+
+    @Override
+    public void reportDamagedSummary(long tableId, SummaryDefinition definition) {
+        throw new AssertionError("a summary of table %d was reported as damaged".formatted(tableId));
     }
 
     @Override

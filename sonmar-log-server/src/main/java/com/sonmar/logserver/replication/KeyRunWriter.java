@@ -43,8 +43,7 @@ final class KeyRunWriter {
         this.leader = leader;
         options = context.options().keys();
         blocks = new QuorumWriter(context, leader.getRecord(), LogKind.KEY_BLOCKS);
-        clockOffsetNanos =
-                leader.getRecord().keys().clockNanos() - manifestNanos;
+        clockOffsetNanos = leader.getRecord().keys().clockNanos() - manifestNanos;
     }
 
     void stop() {

@@ -103,7 +103,8 @@ final class Segment {
 
     /** All entries of a segment are of one kind. */
     boolean hasKind(LogKind kind) {
-        return !endPositions.isEmpty() && endPositions.keySet().iterator().next().kind() == kind;
+        return !endPositions.isEmpty()
+                && endPositions.keySet().iterator().next().kind() == kind;
     }
 
     long getFileBytes() {
