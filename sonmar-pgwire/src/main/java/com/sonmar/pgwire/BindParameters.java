@@ -10,6 +10,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.BinaryFormat;
+import com.sonmar.functions.format.ExponentLimit;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ final class BindParameters {
         }
         TextFormat textFormat = new TextFormat(timeZone);
         List<Value> values = new ArrayList<>(valueCount);
+        ExponentLimit exponents = new ExponentLimit();
         for (int index = 0; index < valueCount; index++) {
             DataType type = types.get(index);
             int length = body.readInt();
@@ -71,6 +73,7 @@ final class BindParameters {
             try (var _ = isLargeArray ? ARRAY_ACCOUNT.reserveBytes((long) HEAP_BYTES_PER_ARRAY_BYTE * length) : null) {
                 values.add(
                         formats.isBinary(index) ? BinaryFormat.parse(type, bytes) : parseText(textFormat, type, bytes));
+                exponents.addValue(values.getLast().object(), length);
             } catch (SonmarException e) {
                 throw new SonmarException(e.getState(), e.getMessage() + " (parameter $" + (index + 1) + ")", e);
             }

@@ -294,6 +294,12 @@ class PlannerTest {
                 .containsExactly("a", null);
     }
 
+    @Test
+    void refusesQuotedNumbersWhoseExponentsStandForTooManyDigits() {
+        assertErrorCode("INSERT INTO events (store_id) VALUES (1)" + ", ('1e131000'::numeric)".repeat(100), "54000");
+        assertErrorCode("SELECT 1.5 IN ('1'" + ", '1e131000'".repeat(100) + ")", "54000");
+    }
+
     private void assertErrorCode(String sql, String expectedCode) {
         assertThatThrownBy(() -> database.plan(sql))
                 .isInstanceOfSatisfying(

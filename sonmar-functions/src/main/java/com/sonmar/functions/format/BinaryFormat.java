@@ -157,7 +157,7 @@ public final class BinaryFormat {
         }
         check(elementCount >= 0, type, "negative element count");
         List<@Nullable Object> elements = new ArrayList<>();
-        ArrayLimit limit = new ArrayLimit();
+        ExponentLimit limit = new ExponentLimit();
         for (int i = 0; i < elementCount; i++) {
             int length = input.getInt();
             check(length >= -1 && length <= input.remaining(), type, "invalid element length " + length);
@@ -165,7 +165,7 @@ public final class BinaryFormat {
             elements.add(
                     length < 0
                             ? null
-                            : limit.addElement(
+                            : limit.addValue(
                                     readValue(elementType, ByteBuffer.wrap(readBytes(input, length))), length));
         }
         return elements;

@@ -154,12 +154,12 @@ public final class TextFormat {
 
     private List<@Nullable Object> parseArray(DataType elementType, String text) {
         List<@Nullable Object> elements = new ArrayList<>();
-        ArrayLimit limit = new ArrayLimit();
+        ExponentLimit limit = new ExponentLimit();
         for (String element : ArrayText.split(text)) {
             elements.add(
                     element == null
                             ? null
-                            : limit.addElement(parse(elementType, element).object(), element.length()));
+                            : limit.addValue(parse(elementType, element).object(), element.length()));
         }
         return elements;
     }

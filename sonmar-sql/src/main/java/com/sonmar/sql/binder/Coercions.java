@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -10,6 +11,7 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.ExponentLimit;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -33,6 +35,7 @@ final class Coercions {
 
     private final SqlFunctions sqlFunctions;
     private final NamedRelations relations;
+    private final ExponentLimit exponents = new ExponentLimit();
 
     /** The zone of {@code timestamptz} literals, or null if it is that of the execution. */
     private @Nullable String literalTimeZone;
@@ -159,6 +162,11 @@ final class Coercions {
     /** Infers the type of a parameter, and adds the catalog lookup between an object's name and its OID. */
     private Expression prepareOperand(Expression operand, DataType target) {
         DataType source = operand.type();
+        if (Objects.requireNonNullElse(target.elementType(), target).kind() == TypeKind.NUMERIC
+                && operand instanceof Constant(Value constant)
+                && constant.object() instanceof ByteString text) {
+            exponents.addText(text.toString());
+        }
         if (target.kind().isOidAlias() && isString(source)) {
             Expression name = target.kind() == TypeKind.REGCLASS
                             && source.kind() == TypeKind.UNKNOWN

@@ -2,6 +2,7 @@ package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
+import com.sonmar.functions.format.ExponentLimit;
 import com.sonmar.sql.parser.Token.Kind;
 import com.sonmar.sql.syntax.SqlException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ final class Lexer {
     private final String text;
     private final List<Token> tokens = new ArrayList<>();
     private final NavigableMap<Integer, String> hints = new TreeMap<>();
+    private final ExponentLimit exponents = new ExponentLimit();
     private int position;
 
     Lexer(String text) {
@@ -266,6 +268,7 @@ final class Lexer {
             if (isDigit(getCharacter(exponentStart))) {
                 position = exponentStart;
                 skipDigits();
+                exponents.addText(text.substring(start, position));
             }
         }
         checkNoTrailingLetters(start, "numeric literal");

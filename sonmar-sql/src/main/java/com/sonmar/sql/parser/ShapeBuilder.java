@@ -1,5 +1,6 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * literal, such as a type modifier, is in the key as it is.
  */
 final class ShapeBuilder {
+    /** A number with an exponent of four digits or more, or an array with one. */
+    private static final Pattern LARGE_NUMBER = Pattern.compile(
+            "\\s*+(?:[-+]?+[\\d.]++[eE]\\+?+\\d{4,}+\\s*+$|\\{.*[\\d.][eE]\\+?+\\d{4})", Pattern.DOTALL);
+
     private final Map<Value, Integer> slots = new HashMap<>();
     private final List<Value> values = new ArrayList<>();
     private final Map<Integer, Literal> literalsByOffset = new HashMap<>();
@@ -42,7 +48,11 @@ final class ShapeBuilder {
         Literal literal = new Literal(offset, value, slot);
         literalsByOffset.put(offset, literal);
         slotsByOffset.put(offset, slot);
-        return literal;
+        // The binder bounds the digits that such strings stand for, if they are numbers.
+        return value.object() instanceof ByteString text
+                        && LARGE_NUMBER.matcher(text.toString()).lookingAt()
+                ? (Literal) pinLiteral(literal)
+                : literal;
     }
 
     /** If {@code node} is a literal, with or without COLLATE, makes its value a part of the shape, so that the binder may depend on it. */

@@ -112,6 +112,16 @@ class SqlParserTest {
     }
 
     @Test
+    void refusesExponentsThatStandForTooManyDigits() {
+        assertThat(SqlParser.parse("SELECT 1e131000" + ", 1e308".repeat(100))).hasSize(1);
+
+        assertThatThrownBy(() -> SqlParser.parse("SELECT 1" + ", 1e131000".repeat(100)))
+                .isInstanceOfSatisfying(
+                        SonmarException.class,
+                        error -> assertThat(error.getState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    @Test
     void refusesTextAboveLengthLimit() {
         assertThatThrownBy(() -> SqlParser.parse(" ".repeat(Lexer.MAX_TEXT_LENGTH + 1)))
                 .isInstanceOfSatisfying(
