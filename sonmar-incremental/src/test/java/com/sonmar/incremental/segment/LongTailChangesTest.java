@@ -77,7 +77,7 @@ class LongTailChangesTest {
         appendSets(changes, 30);
         long lateBytes = trimToLateRows(changes);
 
-        changes.trimSets(lateBytes * 3 / 4, changes.getEnd());
+        changes.trimSets(lateBytes * 11 / 20, changes.getEnd());
 
         assertThat(changes.getSizeInBytes()).isEqualTo(lateBytes);
     }
