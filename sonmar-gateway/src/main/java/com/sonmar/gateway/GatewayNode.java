@@ -62,6 +62,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway role: it serves the PostgreSQL protocol and the HTTP API over one read path and one write path. */
 public final class GatewayNode implements RoleService {
+    /** Running panels get this long to end when the node stops. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
     private static final long MAX_BUFFER_BYTES = 1L << 30;
 
     private final RemoteLogClient log;
@@ -208,6 +211,7 @@ public final class GatewayNode implements RoleService {
                 auditWriter;
                 schemaCleaner;
                 queryReplay) {
+            sqlServer.awaitIdleSessions(STOP_TIMEOUT);
             sqlServer.close();
         }
     }

@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.LogRegister;
 import com.sonmar.log.TableKeys;
@@ -78,8 +79,8 @@ public interface WriteTransaction extends AutoCloseable {
     /** Makes the commit fail other transactions' conditions on {@code keys}, as if it had written them. */
     void addWrittenKeys(TableKeys keys);
 
-    /** Makes others' changes of a keyed table since {@code truncatePositions}, which the caller has pinned, override the transaction's rows. */
-    void keepLaterWrites(long tableId, List<Long> truncatePositions);
+    /** Makes others' changes of a keyed table since {@code boundary}, which the caller has pinned, override the transaction's rows. */
+    void keepLaterWrites(long tableId, LaterWrites.Boundary boundary);
 
     /**
      * Makes the commit apply catalog edits. {@code createEdits} derives at least one from the latest catalog, or throws; it may be

@@ -59,6 +59,7 @@ public final class Node implements AutoCloseable {
 
     private final Closer resources;
     private final NodeContext context;
+    private volatile boolean isClosing;
     private final Supplier<Health> health;
     private final CompletableFuture<SonmarException> fatalError;
 
@@ -190,16 +191,21 @@ public final class Node implements AutoCloseable {
         return Futures.getResult(fatalError);
     }
 
-    /** Stops the role and then the parts that it uses. */
+    /** Fails {@code /health}, so that load balancers leave the node, and stops the role and then the parts that it uses. */
     @Override
     public synchronized void close() {
+        isClosing = true;
         closeResources(resources);
     }
 
     private Supplier<Health> createHealthCheck(
             BooleanSupplier isAvailable, DrainHandler drainHandler, RoleService service) {
         return () -> {
-            if (fatalError.isDone() || !isAvailable.getAsBoolean() || drainHandler.isDraining() || !service.isReady()) {
+            if (isClosing
+                    || fatalError.isDone()
+                    || !isAvailable.getAsBoolean()
+                    || drainHandler.isDraining()
+                    || !service.isReady()) {
                 return Health.NOT_READY;
             }
             return service.isReadOnly() ? Health.READ_ONLY : Health.READY;

@@ -14,6 +14,7 @@ import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
@@ -320,7 +321,8 @@ public final class PendingSchemaChanges {
             boundary.tables().stream()
                     .filter(table -> table.entry().definition().isKeyed())
                     .forEach(table -> writes.keepLaterWrites(
-                            table.getTableId(), table.cut().positions()));
+                            table.getTableId(),
+                            new LaterWrites.Boundary(table.cut().positions(), boundary.contentVersion())));
         } catch (SonmarException e) {
             if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                 throw e;

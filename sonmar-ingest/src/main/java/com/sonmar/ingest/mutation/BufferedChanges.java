@@ -83,11 +83,11 @@ public final class BufferedChanges implements TableChanges {
     /**
      * Returns these changes, and those of the table's {@link DeletedKeys} if it has a version column.
      *
-     * @param truncatePositions if not null, the cut of a TRUNCATE that keeps the table's {@link LaterWrites}
+     * @param boundary if not null, that of a TRUNCATE that keeps the table's {@link LaterWrites}
      */
-    public List<TableChanges> listTableChanges(@Nullable List<Long> truncatePositions) {
-        if (truncatePositions != null && !parts.isEmpty()) {
-            return List.of(this, new LaterWrites(services, rows, truncatePositions, memory));
+    public List<TableChanges> listTableChanges(LaterWrites.@Nullable Boundary boundary) {
+        if (boundary != null && !parts.isEmpty()) {
+            return List.of(this, new LaterWrites(services, rows, boundary, memory));
         }
         return rows.getTable().isVersioned()
                 ? List.of(this, new DeletedKeyChanges(services, this, memory))

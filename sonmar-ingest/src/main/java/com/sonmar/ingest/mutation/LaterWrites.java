@@ -27,19 +27,28 @@ public final class LaterWrites implements TableChanges {
     private final BufferedRows loadedRows;
     private final WriteMemoryPool.Reservation memory;
     private final TableKeys loadedKeys;
+    private final long truncateVersion;
     private List<Long> readPositions;
     private List<Part> parts = List.of();
     private @Nullable KeyHashIndex loadedKeyIndex;
 
+    /**
+     * The point of a TRUNCATE in the log.
+     *
+     * @param positions a cut before the barrier of {@code contentVersion}; the entries between the two are truncated
+     */
+    public record Boundary(List<Long> positions, long contentVersion) {}
+
     LaterWrites(
             EvaluationServices services,
             BufferedRows loadedRows,
-            List<Long> truncatePositions,
+            Boundary boundary,
             WriteMemoryPool.Reservation memory) {
         this.services = services;
         this.loadedRows = loadedRows;
         this.memory = memory;
-        readPositions = truncatePositions;
+        readPositions = boundary.positions();
+        truncateVersion = boundary.contentVersion();
         loadedKeys = CommitRequests.collectKeys(loadedRows.getTable().id(), loadedRows.listParts());
     }
 
@@ -83,8 +92,11 @@ public final class LaterWrites implements TableChanges {
         TableDefinition table = loadedRows.getTable();
         List<Part> newParts = new ArrayList<>(parts);
         new LoggedKeyReader(services.log(), table)
-                .readPayloads(readPositions, freshCut.getCut().positions(), (shard, payload) -> {
-                    RowChanges changes = RowChanges.decode(table, payload);
+                .readEntries(readPositions, freshCut.getCut().positions(), (shard, entry) -> {
+                    if (entry.catalogVersion() < truncateVersion) {
+                        return;
+                    }
+                    RowChanges changes = RowChanges.decode(table, entry.payload());
                     long[] hashes = BucketRouter.getKeyHashes(table, changes.rows());
                     int[] rows = IntStream.range(0, hashes.length)
                             .filter(row -> !index.findWriteIndexes(hashes[row]).isEmpty())

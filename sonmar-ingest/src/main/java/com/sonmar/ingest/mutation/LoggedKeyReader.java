@@ -26,11 +26,11 @@ record LoggedKeyReader(LogClient log, TableDefinition table) {
 
     /** Passes batches of the primary key's columns to {@code consumer}. Throws SQLSTATE 72000 if the log is trimmed. */
     void readKeys(List<Long> startPositions, List<Long> endPositions, Consumer<Batch> consumer) {
-        readPayloads(startPositions, endPositions, (_, payload) -> consumer.accept(decodeKeys(table, payload)));
+        readEntries(startPositions, endPositions, (_, entry) -> consumer.accept(decodeKeys(table, entry.payload())));
     }
 
-    /** Like {@link #readKeys}, for the shard and the payload of each entry. Those of a shard keep their order. */
-    void readPayloads(List<Long> startPositions, List<Long> endPositions, BiConsumer<Integer, byte[]> consumer) {
+    /** Like {@link #readKeys}, for each entry and its shard. Those of a shard keep their order. */
+    void readEntries(List<Long> startPositions, List<Long> endPositions, BiConsumer<Integer, DataEntry> consumer) {
         Deque<ShardRead> reads = new ArrayDeque<>();
         for (int shard = 0; shard < endPositions.size(); shard++) {
             if (startPositions.get(shard) < endPositions.get(shard)) {
@@ -45,7 +45,7 @@ record LoggedKeyReader(LogClient log, TableDefinition table) {
             }
             for (DataEntry entry : result.entries()) {
                 if (entry.position() < endPosition) {
-                    consumer.accept(read.shard(), entry.payload());
+                    consumer.accept(read.shard(), entry);
                 }
             }
         }

@@ -26,6 +26,7 @@ import com.sonmar.ingest.mutation.ConditionalWrite;
 import com.sonmar.ingest.mutation.CutEvaluator;
 import com.sonmar.ingest.mutation.DefinitionCheck;
 import com.sonmar.ingest.mutation.ErasingWrite;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.ingest.mutation.PendingTables;
 import com.sonmar.ingest.mutation.ReturnedRows;
 import com.sonmar.ingest.mutation.RowListEvaluator;
@@ -220,8 +221,8 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
-    public void keepLaterWrites(long tableId, List<Long> truncatePositions) {
-        terms.truncatePositionsByTableId.put(tableId, truncatePositions);
+    public void keepLaterWrites(long tableId, LaterWrites.Boundary boundary) {
+        terms.truncateBoundariesByTableId.put(tableId, boundary);
     }
 
     @Override

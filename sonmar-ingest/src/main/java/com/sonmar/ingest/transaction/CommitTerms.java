@@ -1,6 +1,7 @@
 package com.sonmar.ingest.transaction;
 
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.LogRegister;
 import com.sonmar.log.TableKeys;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitTerms {
     final List<LogRegister> registers = new ArrayList<>();
     final List<TableKeys> writtenKeys = new ArrayList<>();
-    final Map<Long, List<Long>> truncatePositionsByTableId = new HashMap<>();
+    final Map<Long, LaterWrites.Boundary> truncateBoundariesByTableId = new HashMap<>();
     final List<Consumer<Catalog>> catalogChecks = new ArrayList<>();
 
     @Nullable

@@ -117,7 +117,7 @@ record TransactionCommit(
                                 .flatMap(
                                         table -> table
                                                 .listTableChanges(
-                                                        terms.truncatePositionsByTableId.get(table.getTableId()))
+                                                        terms.truncateBoundariesByTableId.get(table.getTableId()))
                                                 .stream())
                                 .toList(),
                         terms,
