@@ -15,14 +15,17 @@ import com.sonmar.ingest.WriteService;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.log.CommitResult;
+import com.sonmar.log.LogClient;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.CatalogEdit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdempotentRetryTest extends WriteFixture {
     private static final WriteCommand DELETE_ALL =
@@ -56,6 +59,25 @@ class IdempotentRetryTest extends WriteFixture {
         assertThat(gateway.commitOutcome("key", new byte[] {2}, true)).isTrue();
         assertThat(gateway.commitOutcome("key", new byte[] {3}, true)).isFalse();
         assertThat(gateway.findOutcome("key")).hasValue(new byte[] {2});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each key has an outcome of its own in the commit request",
+            withExceptions = AssertionError.class)
+    void theOutcomesOfVeryManyKeysFitInACommitRequest() {
+        int keyCount = 200_000;
+        StatementHistory history = new StatementHistory(cluster.log);
+        for (int index = 0; index < keyCount; index++) {
+            history.addKey(new IdempotencyKey(index, "key-" + index, EVENTS, null));
+            history.addWrite(new StatementHistory.Write(index, 1, WriteDigest.of(index), false));
+        }
+        Map<String, byte[]> outcomes =
+                history.encodeOutcomes(1, List.of(EVENTS.id()), Collections.nCopies(keyCount, 1L));
+        assertThat(outcomes.values().stream()
+                        .mapToLong(outcome -> outcome.length)
+                        .sum())
+                .isLessThan(LogClient.MAX_PAYLOAD_BYTES);
     }
 
     @Test
