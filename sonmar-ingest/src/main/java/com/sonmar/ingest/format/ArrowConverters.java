@@ -1,5 +1,18 @@
 package com.sonmar.ingest.format;
 
+import com.sonmar.common.batch.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntToLongFunction;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.complex.FixedSizeListVector;
+import org.apache.arrow.vector.complex.LargeListVector;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.IntervalMonthDayNanoVector;
+import org.apache.arrow.vector.DurationVector;
+import org.apache.arrow.vector.TimeNanoVector;
+import org.apache.arrow.vector.TimeMicroVector;
+import org.apache.arrow.vector.TimeMilliVector;
+import org.apache.arrow.vector.TimeSecVector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -41,7 +54,7 @@ final class ArrowConverters {
     static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int UUID_BYTES = 16;
     private static final Set<TypeKind> TEXT_KINDS =
-            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.JSONB);
+            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.JSONB, TypeKind.TIME, TypeKind.INTERVAL, TypeKind.ARRAY);
     private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
     private static final Set<TypeKind> FLOAT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE);
 
@@ -49,9 +62,25 @@ final class ArrowConverters {
     private final SqlTimeZone timeZone;
     private final ReusableByteArray valueBytes = new ReusableByteArray();
 
+    /** Receives the values instead of the assembler, if they are the elements of an array. */
+    private final @Nullable ArrayAssembler elements;
+
     ArrowConverters(RowAssembler assembler, SqlTimeZone timeZone) {
+        this(assembler, timeZone, null);
+    }
+
+    private ArrowConverters(RowAssembler assembler, SqlTimeZone timeZone, @Nullable ArrayAssembler elements) {
+        this.elements = elements;
         this.assembler = assembler;
         this.timeZone = timeZone;
+    }
+
+    private DataType getType(int column) {
+        return elements == null ? assembler.getType(column) : elements.getElementType();
+    }
+
+    private VectorBuilder getBuilder(int column) {
+        return elements == null ? assembler.getBuilder(column) : elements.getBuilder();
     }
 
     IntConsumer createConverter(int field, FieldVector vector, DictionaryProvider dictionaries) {
@@ -60,7 +89,7 @@ final class ArrowConverters {
         }
         DictionaryEncoding encoding = vector.getField().getDictionary();
         IntConsumer converter = encoding == null
-                ? createValueConverter(field, vector)
+                ? createValueConverter(field, vector, dictionaries)
                 : createDictionaryConverter(
                         field,
                         (BaseIntVector) vector,
@@ -74,7 +103,7 @@ final class ArrowConverters {
                         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                         field,
                         formatValue(vector, row),
-                        "the value is out of range or not exact for type " + assembler.getType(field));
+                        "the value is out of range or not exact for type " + getType(field));
             }
         };
         // The assembler makes a column NULL if the row gives it no value.
@@ -94,8 +123,8 @@ final class ArrowConverters {
         return row -> converter.accept((int) Objects.checkIndex(indexes.getValueAsLong(row), dictionarySize));
     }
 
-    private IntConsumer createValueConverter(int field, FieldVector vector) {
-        DataType type = field == RowAssembler.OPERATION_FIELD ? DataType.TEXT : assembler.getType(field);
+    private IntConsumer createValueConverter(int field, FieldVector vector, DictionaryProvider dictionaries) {
+        DataType type = field == RowAssembler.OPERATION_FIELD ? DataType.TEXT : getType(field);
         TypeKind kind = type.kind();
         ArrowType arrowType = vector.getField().getType();
         boolean isString = arrowType instanceof ArrowType.Utf8
@@ -103,7 +132,7 @@ final class ArrowConverters {
                 || arrowType instanceof ArrowType.Utf8View;
         boolean isNumber = INTEGER_KINDS.contains(kind) || FLOAT_KINDS.contains(kind) || kind == TypeKind.NUMERIC;
         return switch (vector) {
-            case NullVector _ -> _ -> assembler.appendNull(field);
+            case NullVector _ -> elements == null ? _ -> assembler.appendNull(field) : _ -> {};
             case BitVector bits when kind == TypeKind.BOOLEAN -> row -> appendLong(field, bits.get(row));
             case UInt8Vector integers
             when isNumber -> row -> appendDecimal(field, new BigDecimal(integers.getObjectNoOverflow(row)));
@@ -124,33 +153,68 @@ final class ArrowConverters {
             case TimeStampVector times
             when kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && !hasTimeZone(arrowType)) ->
                 createTimestampConverter(field, times, (ArrowType.Timestamp) arrowType);
+            case TimeSecVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.SECOND);
+            case TimeMilliVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MILLISECOND);
+            case TimeMicroVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MICROSECOND);
+            case TimeNanoVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.NANOSECOND);
+            case DurationVector durations
+            when kind == TypeKind.INTERVAL ->
+                row -> getBuilder(field).appendObject(new Interval(0, 0, toMicros(DurationVector.get(durations.getDataBuffer(), row), durations.getUnit())));
+            case IntervalMonthDayNanoVector intervals
+            when kind == TypeKind.INTERVAL ->
+                row -> getBuilder(field).appendObject(new Interval(
+                        IntervalMonthDayNanoVector.getMonths(intervals.getDataBuffer(), row),
+                        IntervalMonthDayNanoVector.getDays(intervals.getDataBuffer(), row),
+                        toMicros(IntervalMonthDayNanoVector.getNanoseconds(intervals.getDataBuffer(), row), TimeUnit.NANOSECOND)));
+            case ListVector lists
+            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
+            case LargeListVector lists
+            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
+            case FixedSizeListVector lists
+            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
             case VariableWidthFieldVector strings
-            when isString && TEXT_KINDS.contains(kind) ->
+            when isString && (TEXT_KINDS.contains(kind) || type.equals(DataType.NUMERIC)) ->
                 row -> {
                     int length = readBytes(strings, row);
-                    assembler.appendText(field, valueBytes.getBuffer(), 0, length);
+                    if (elements == null) {
+                        assembler.appendUnambiguousText(field, valueBytes.getBuffer(), 0, length);
+                    } else {
+                        elements.appendText(valueBytes.getBuffer(), length);
+                    }
                 };
             case VariableWidthFieldVector binaries
             when !isString && kind == TypeKind.BYTEA ->
                 row -> {
                     int length = readBytes(binaries, row);
-                    assembler.appendBytes(field, valueBytes.getBuffer(), 0, length);
+                    appendValueBytes(field, length);
                 };
             case FixedSizeBinaryVector binaries
             when kind == TypeKind.BYTEA || (kind == TypeKind.UUID && binaries.getByteWidth() == UUID_BYTES) ->
                 row -> {
                     binaries.read(row, valueBytes);
-                    assembler.appendBytes(field, valueBytes.getBuffer(), 0, binaries.getByteWidth());
+                    appendValueBytes(field, binaries.getByteWidth());
                 };
             default ->
                 throw SqlState.DATATYPE_MISMATCH.toException(
                         "column \"%s\" has type %s, to which Arrow type %s has no lossless conversion",
-                        assembler.getFieldName(field), type, arrowType);
+                        assembler.getFieldName(field), elements == null ? type : assembler.getType(field), elements == null ? arrowType : "List<" + arrowType + ">");
+        };
+    }
+
+    private IntConsumer createListConverter(
+            int column, FieldVector values, IntToLongFunction getStart, IntToLongFunction getEnd, DictionaryProvider dictionaries) {
+        ArrayAssembler array = new ArrayAssembler(assembler, column);
+        IntConsumer converter = new ArrowConverters(assembler, timeZone, array).createConverter(column, values, dictionaries);
+        return row -> {
+            long start = getStart.applyAsLong(row);
+            long end = getEnd.applyAsLong(row);
+            Objects.checkFromToIndex(start, end, values.getValueCount());
+            array.appendArray((int) start, (int) end, converter);
         };
     }
 
     private IntConsumer createDecimalConverter(int column, DecimalVector decimals) {
-        DataType type = assembler.getType(column);
+        DataType type = getType(column);
         if (type.kind() != TypeKind.NUMERIC
                 || type.getRepresentation() != Representation.LONG
                 || type.scale() != decimals.getScale()) {
@@ -167,17 +231,35 @@ final class ArrowConverters {
     }
 
     private IntConsumer createTimestampConverter(int column, TimeStampVector times, ArrowType.Timestamp type) {
-        boolean needsTimeZone = assembler.getType(column).kind() == TypeKind.TIMESTAMPTZ && !hasTimeZone(type);
+        boolean needsTimeZone = getType(column).kind() == TypeKind.TIMESTAMPTZ && !hasTimeZone(type);
         return row -> {
-            long micros = switch (type.getUnit()) {
-                case SECOND -> Math.multiplyExact(times.get(row), 1_000_000);
-                case MILLISECOND -> Math.multiplyExact(times.get(row), 1000);
-                case MICROSECOND -> times.get(row);
-                case NANOSECOND -> divideExactly(times.get(row), 1000);
-            };
+            long micros = toMicros(times.get(row), type.getUnit());
             checkDay(Math.floorDiv(micros, Interval.MICROS_PER_DAY));
             appendLong(column, needsTimeZone ? timeZone.toUtc(micros) : micros);
         };
+    }
+
+    private static long toMicros(long value, TimeUnit unit) {
+        return switch (unit) {
+            case SECOND -> Math.multiplyExact(value, 1_000_000);
+            case MILLISECOND -> Math.multiplyExact(value, 1000);
+            case MICROSECOND -> value;
+            case NANOSECOND -> divideExactly(value, 1000);
+        };
+    }
+
+    private void appendTime(int column, long value, TimeUnit unit) {
+        long micros = toMicros(value, unit);
+        requireExact(micros >= 0 && micros <= Interval.MICROS_PER_DAY);
+        appendLong(column, micros);
+    }
+
+    private void appendValueBytes(int column, int length) {
+        if (elements == null) {
+            assembler.appendBytes(column, valueBytes.getBuffer(), 0, length);
+        } else {
+            elements.getBuilder().appendBytes(valueBytes.getBuffer(), 0, length);
+        }
     }
 
     private int readBytes(VariableWidthFieldVector vector, int row) {
@@ -191,22 +273,22 @@ final class ArrowConverters {
     }
 
     private void appendLong(int column, long value) {
-        assembler.getBuilder(column).appendLong(value);
+        getBuilder(column).appendLong(value);
     }
 
     private void appendInteger(int column, long value) {
-        TypeKind kind = assembler.getType(column).kind();
+        TypeKind kind = getType(column).kind();
         requireExact(kind == TypeKind.BIGINT || value == (kind == TypeKind.INTEGER ? (int) value : (short) value));
         appendLong(column, value);
     }
 
     private void appendDouble(int column, double value) {
-        requireExact(assembler.getType(column).kind() == TypeKind.DOUBLE || Double.compare((float) value, value) == 0);
-        assembler.getBuilder(column).appendDouble(value);
+        requireExact(getType(column).kind() == TypeKind.DOUBLE || Double.compare((float) value, value) == 0);
+        getBuilder(column).appendDouble(value);
     }
 
     private void appendDecimal(int column, BigDecimal value) {
-        DataType type = assembler.getType(column);
+        DataType type = getType(column);
         requireExact(Math.abs(value.scale()) <= Short.MAX_VALUE);
         if (INTEGER_KINDS.contains(type.kind())) {
             appendInteger(column, value.longValueExact());
@@ -214,14 +296,12 @@ final class ArrowConverters {
             requireExact(toDecimal(value.doubleValue()).compareTo(value) == 0);
             appendDouble(column, value.doubleValue());
         } else if (type.precision() == 0) {
-            assembler
-                    .getBuilder(column)
+            getBuilder(column)
                     .appendObject(value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY));
         } else {
             BigDecimal scaled = value.setScale(type.scale(), RoundingMode.UNNECESSARY);
             requireExact(scaled.precision() <= type.precision());
-            assembler
-                    .getBuilder(column)
+            getBuilder(column)
                     .appendObject(
                             type.getRepresentation() == Representation.LONG
                                     ? (Object) scaled.unscaledValue().longValueExact()
@@ -239,6 +319,7 @@ final class ArrowConverters {
         return String.valueOf(
                 switch (vector) {
                     case TimeStampVector times -> times.get(row);
+                    case TimeMilliVector times -> times.get(row);
                     case UInt8Vector integers -> integers.getObjectNoOverflow(row);
                     case BaseIntVector integers -> integers.getValueAsLong(row);
                     default -> vector.getObject(row);

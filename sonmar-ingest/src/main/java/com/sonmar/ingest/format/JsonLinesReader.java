@@ -175,6 +175,8 @@ final class JsonLinesReader implements RowReader {
             String text = parser.getText();
             if (token == JsonToken.VALUE_NULL) {
                 literal.add("NULL");
+            } else if (Numerics.isInteger(elementType.kind()) && token == JsonToken.VALUE_NUMBER_FLOAT) {
+                literal.add(text.substring(0, removeZeroFraction(encodeToken(field))));
             } else if (isAccepted(elementType.kind(), token)
                     && (!DATE_KINDS.contains(elementType.kind())
                             || ISO_DATE.matcher(text).lookingAt())) {

@@ -1,5 +1,10 @@
 package com.sonmar.ingest.format;
 
+import com.sonmar.common.type.Interval;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.DurationVector;
+import org.apache.arrow.vector.TimeMilliVector;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +95,48 @@ class ArrowRowReaderTest {
         assertThat(readFirstValue(DataType.DOUBLE, createIds(1L << 62))).isEqualTo(0x1p62);
         assertThatThrownBy(() -> readFirstValue(DataType.DOUBLE, createIds(1_234_567_890_123_456_800L)))
                 .hasMessageContaining("1234567890123456800");
+    }
+
+    @Test
+    void readsTimesAndDurations() throws IOException {
+        TimeMilliVector times = new TimeMilliVector("v", allocator);
+        times.setSafe(0, 1500);
+        assertThat(readFirstValue(DataType.TIME, times)).isEqualTo(1_500_000L);
+        assertThat(readFirstValue(DataType.INTERVAL, createDurations(-2000))).isEqualTo(new Interval(0, 0, -2));
+        assertThatThrownBy(() -> readFirstValue(DataType.INTERVAL, createDurations(1)))
+                .hasMessageContainingAll("row 1", "not exact");
+        VarCharVector texts = new VarCharVector("v", allocator);
+        texts.setSafe(0, "1 mon".getBytes(StandardCharsets.UTF_8));
+        assertThat(readFirstValue(DataType.INTERVAL, texts)).isEqualTo(new Interval(1, 0, 0));
+    }
+
+    @Test
+    void readsListsWithoutLoss() throws IOException {
+        assertThat(readFirstValue(DataType.ofArray(DataType.INTEGER), createLists(7)))
+                .isEqualTo(Arrays.asList(7L, null, 1L));
+        assertThat(readFirstValue(DataType.ofArray(DataType.ofNumeric(5, 2)), createLists(7)))
+                .isEqualTo(Arrays.asList(700L, null, 100L));
+        assertThatThrownBy(() -> readFirstValue(DataType.ofArray(DataType.SMALLINT), createLists(40_000)))
+                .hasMessageContainingAll("row 1", "\"v\"", "40000");
+        assertThatThrownBy(() -> readFirstValue(DataType.ofArray(DataType.DATE), createLists(7)))
+                .hasMessageContaining("type date[], to which Arrow type List<Int(64, true)>");
+    }
+
+    private FieldVector createDurations(long firstNanos) {
+        DurationVector durations =
+                new DurationVector("v", FieldType.nullable(new ArrowType.Duration(TimeUnit.NANOSECOND)), allocator);
+        durations.setSafe(0, firstNanos);
+        return durations;
+    }
+
+    private FieldVector createLists(long firstElement) {
+        ListVector lists = ListVector.empty("v", allocator);
+        BigIntVector elements = lists.<BigIntVector>addOrGetVector(FieldType.nullable(new ArrowType.Int(64, true))).getVector();
+        lists.startNewValue(0);
+        elements.setSafe(0, firstElement);
+        elements.setSafe(2, 1);
+        lists.endValue(0, 3);
+        return lists;
     }
 
     @Test

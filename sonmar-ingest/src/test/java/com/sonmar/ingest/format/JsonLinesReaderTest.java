@@ -1,5 +1,6 @@
 package com.sonmar.ingest.format;
 
+import java.util.Objects;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +35,18 @@ class JsonLinesReaderTest {
                         "id=7 amount=9007199254740993.01 at=2024-05-01 08:00:00.000001+00",
                         "name=é\n amount=0.10 details={\"a\": \"x\", \"b\": [1.10, null]}",
                         "delete id=1 details=5");
+    }
+
+    @Test
+    void readsAWholeNumberWithAFractionAsAnIntegerElement() throws IOException {
+        TableDefinition table =
+                ReaderFixture.TABLE.withColumns(List.of(new Column(1, "ids", DataType.ofArray(DataType.INTEGER), true)));
+        byte[] text = "{\"ids\": [1.0, 20.00, 3]}".getBytes(StandardCharsets.UTF_8);
+
+        try (RowReader reader = RowReader.open(JSON, new ByteArrayInputStream(text), table, "UTC", _ -> {})) {
+            assertThat(Objects.requireNonNull(reader.readNext()).rows().getColumn(0).getObject(0))
+                    .isEqualTo(List.of(1L, 20L, 3L));
+        }
     }
 
     @ParameterizedTest

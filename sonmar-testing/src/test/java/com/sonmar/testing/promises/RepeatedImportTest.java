@@ -1,5 +1,8 @@
 package com.sonmar.testing.promises;
 
+import org.postgresql.PGConnection;
+import java.io.OutputStream;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.archive.parquet.ParquetFileWriter;
@@ -284,6 +287,26 @@ class RepeatedImportTest {
 
         runImport(0, REPLACE);
         assertAges(2);
+    }
+
+    @Test
+    void loadsTheFileThatCopyToWrites() throws Exception {
+        cluster.execute(
+                "DROP TABLE IF EXISTS t",
+                "CREATE TABLE t (a time, b interval, c numeric, d integer[], e text[], f numeric(5,2)[], g timestamptz[], h real[])",
+                """
+                INSERT INTO t VALUES ('24:00', '-1 mon 2 days 03:00:00.5', 1.50, '{1,NULL}', '{"a,b","NULL",NULL,""}', '{1.25}', '{"2024-03-04 05:06+02"}',
+                    '{0.1,NaN}'), (NULL, NULL, NULL, '{}', NULL, NULL, NULL, NULL)""");
+        List<List<String>> expectedRows = cluster.queryRows("TABLE t ORDER BY a");
+        try (Connection connection = cluster.openConnection();
+                OutputStream output = Files.newOutputStream(directory.resolve("t.parquet"))) {
+            connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY t TO STDOUT (FORMAT parquet)", output);
+        }
+        cluster.execute("TRUNCATE t");
+
+        runImport(0, REFUSE);
+
+        assertThat(cluster.queryRows("TABLE t ORDER BY a")).isEqualTo(expectedRows);
     }
 
     private static void createTable(String key) throws SQLException {

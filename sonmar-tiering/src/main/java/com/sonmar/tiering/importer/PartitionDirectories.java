@@ -40,7 +40,6 @@ final class PartitionDirectories {
     /** The JVM puts it in a file name for a byte that is not UTF-8. */
     private static final char REPLACEMENT_CHARACTER = 0xfffd;
 
-    private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
     private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})+");
     private static final Set<TypeKind> STRING_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BYTEA);
 
@@ -95,7 +94,7 @@ final class PartitionDirectories {
             if (encodedText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
                 throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.toException("it is not UTF-8");
             }
-            if (!isLossless(text, value)) {
+            if (!ParsedValues.isLossless(text, value)) {
                 throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
                         "it cannot be converted to %s without loss", column.type());
             }
@@ -121,28 +120,6 @@ final class PartitionDirectories {
                     "Spark wrote it in time zone %s; add its UTC offset to the name, such as +00, or use a timestamp column",
                     zone == null ? "spark.sql.session.timeZone, which the file does not record" : zone);
         }
-    }
-
-    /** PostgreSQL's input rounds numbers and times, and drops trailing spaces, a date's time and a timestamp's zone. */
-    private static boolean isLossless(byte[] bytes, Value value) {
-        String text = new String(bytes, StandardCharsets.UTF_8).strip();
-        TextFormat format = new TextFormat("UTC");
-        TypeKind kind = value.type().kind();
-        return switch (kind) {
-            case NUMERIC -> new BigDecimal(text).compareTo(new BigDecimal(requireNonNull(format.format(value)))) == 0;
-            case REAL, DOUBLE -> {
-                double number = (Double) requireNonNull(value.object());
-                yield !Double.isFinite(number)
-                        || ValueConverter.isSameNumber(new BigDecimal(text), number, kind == TypeKind.REAL);
-            }
-            case DATE, TIMESTAMP, TIMESTAMPTZ ->
-                !text.contains(":")
-                        || (!NANOSECONDS.matcher(text).find()
-                                && format.parse(DataType.TIMESTAMPTZ, text)
-                                        .equals(format.parse(
-                                                DataType.TIMESTAMPTZ, requireNonNull(format.format(value)))));
-            default -> ValueConverter.fitsLength(value.type(), bytes, 0, bytes.length);
-        };
     }
 
     /** Unlike in a URL's query, a plus sign and a percent sign without two hexadecimal digits stand for themselves. */

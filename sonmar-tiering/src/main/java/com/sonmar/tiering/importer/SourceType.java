@@ -19,7 +19,7 @@ import org.apache.parquet.format.Type;
 /**
  * What the values of a Parquet column mean.
  *
- * @param scale the digits after the decimal point of a decimal, or of a timestamp's seconds
+ * @param scale the digits after the decimal point of a decimal, or of the seconds of a time or timestamp
  */
 record SourceType(Kind kind, int scale) {
     private static final int MILLIS_SCALE = 3;
@@ -43,7 +43,6 @@ record SourceType(Kind kind, int scale) {
         DATE,
         TIMESTAMP,
         INT96_TIMESTAMP,
-        /** No column can have this type. */
         TIME,
         /** Any other known meaning of bytes, such as an interval or a geometry. */
         UNSUPPORTED
@@ -99,7 +98,8 @@ record SourceType(Kind kind, int scale) {
             case INT_8, INT_16, INT_32, INT_64 -> new SourceType(Kind.DECIMAL);
             case UINT_8, UINT_16, UINT_32, UINT_64 -> new SourceType(unsignedKind);
             case DATE -> new SourceType(Kind.DATE);
-            case TIME_MILLIS, TIME_MICROS -> new SourceType(Kind.TIME);
+            case TIME_MILLIS -> new SourceType(Kind.TIME, MILLIS_SCALE);
+            case TIME_MICROS -> new SourceType(Kind.TIME, MICROS_SCALE);
             case TIMESTAMP_MILLIS -> new SourceType(Kind.TIMESTAMP, MILLIS_SCALE);
             case TIMESTAMP_MICROS -> new SourceType(Kind.TIMESTAMP, MICROS_SCALE);
             default -> new SourceType(Kind.UNSUPPORTED);
@@ -112,17 +112,16 @@ record SourceType(Kind kind, int scale) {
             case DECIMAL -> new SourceType(Kind.DECIMAL, type.getDECIMAL().getScale());
             case INTEGER -> new SourceType(type.getINTEGER().isIsSigned() ? Kind.DECIMAL : unsignedKind);
             case DATE -> new SourceType(Kind.DATE);
-            case TIME -> new SourceType(Kind.TIME);
-            case TIMESTAMP -> {
-                TimeUnit unit = requireNonNull(type.getTIMESTAMP().getUnit());
-                yield new SourceType(
-                        Kind.TIMESTAMP,
-                        unit.isSetMILLIS() ? MILLIS_SCALE : unit.isSetMICROS() ? MICROS_SCALE : NANOS_SCALE);
-            }
+            case TIME -> new SourceType(Kind.TIME, getScale(requireNonNull(type.getTIME().getUnit())));
+            case TIMESTAMP -> new SourceType(Kind.TIMESTAMP, getScale(requireNonNull(type.getTIMESTAMP().getUnit())));
             case UUID -> new SourceType(Kind.UUID);
             case UNKNOWN -> new SourceType(Kind.NULL);
             default -> new SourceType(Kind.UNSUPPORTED);
         };
+    }
+
+    private static int getScale(TimeUnit unit) {
+        return unit.isSetMILLIS() ? MILLIS_SCALE : unit.isSetMICROS() ? MICROS_SCALE : NANOS_SCALE;
     }
 
     boolean isNumber() {
@@ -160,8 +159,8 @@ record SourceType(Kind kind, int scale) {
 
     /** Returns a value's text, for an error message. */
     String formatValue(Vector vector, int row) {
-        if (kind == Kind.TIMESTAMP) {
-            return readNumber(vector, row).toPlainString() + " seconds since 1970";
+        if (kind == Kind.TIMESTAMP || kind == Kind.TIME) {
+            return readNumber(vector, row).toPlainString() + " seconds since " + (kind == Kind.TIME ? "midnight" : "1970");
         }
         return isNumber() && !(vector instanceof DoubleVector)
                 ? readNumber(vector, row).toPlainString()

@@ -1,5 +1,7 @@
 package com.sonmar.tiering.importer;
 
+import com.sonmar.common.type.Value;
+import java.util.Arrays;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
@@ -47,7 +49,7 @@ interface ValueConverter {
             case SMALLINT -> createScaledConverter(source, 0, Short.MIN_VALUE, Short.MAX_VALUE);
             case INTEGER -> createScaledConverter(source, 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
             case BIGINT -> createScaledConverter(source, 0, Long.MIN_VALUE, Long.MAX_VALUE);
-            case NUMERIC -> createNumericConverter(source, target);
+            case NUMERIC -> kind == Kind.STRING ? createCheckedParser(target) : createNumericConverter(source, target);
             case REAL, DOUBLE -> source.isNumber() ? createFloatConverter(source, target) : null;
             case TEXT, VARCHAR, JSONB -> isText ? createParser(target) : null;
             case UUID -> kind == Kind.UUID ? copy : kind == Kind.STRING ? createParser(target) : null;
@@ -55,6 +57,11 @@ interface ValueConverter {
             case DATE ->
                 kind == Kind.DATE ? createRescaler(0, 0, Dates.MIN_DAY, Dates.MAX_DATE_DAY, toGregorian) : null;
             case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source, toGregorian);
+            case TIME ->
+                kind == Kind.TIME
+                        ? createRescaler(source.scale(), MICROS_SCALE, 0, Dates.MICROS_PER_DAY, LongUnaryOperator.identity())
+                        : null;
+            case INTERVAL, ARRAY -> kind == Kind.STRING ? createCheckedParser(target) : null;
             default -> null;
         };
         return Optional.ofNullable(converter);
@@ -66,6 +73,19 @@ interface ValueConverter {
             BinaryVector strings = (BinaryVector) vector;
             format.parse(target, strings.data(), strings.getStart(row), strings.getEnd(row), builder);
             checkLossless(fitsLength(target, strings.data(), strings.getStart(row), strings.getEnd(row)));
+        };
+    }
+
+    /** Reads the types that COPY TO and the archive write as strings. */
+    private static ValueConverter createCheckedParser(DataType target) {
+        TextFormat format = new TextFormat("UTC");
+        return (vector, row, builder) -> {
+            BinaryVector strings = (BinaryVector) vector;
+            byte[] text = Arrays.copyOfRange(strings.data(), strings.getStart(row), strings.getEnd(row));
+            Utf8.validate(text, 0, text.length);
+            Value value = format.parse(target, Utf8.decode(text, 0, text.length));
+            checkLossless(ParsedValues.isLossless(text, value));
+            builder.appendObject(value.object());
         };
     }
 

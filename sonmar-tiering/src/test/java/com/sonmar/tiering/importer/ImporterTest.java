@@ -198,6 +198,8 @@ class ImporterTest {
                 Arguments.of("double v", 19.99, DataType.ofNumeric(12, 2), 1999L),
                 Arguments.of("double v", 3.0, DataType.INTEGER, 3L),
                 Arguments.of("float v", 0.5f, DataType.DOUBLE, 0.5),
+                Arguments.of("int32 v (TIME(MILLIS,false))", 1500, DataType.TIME, 1_500_000L),
+                Arguments.of("binary v (STRING)", "1.50", DataType.ofNumeric(12, 1), 15L),
                 Arguments.of(
                         "binary v (JSON)",
                         "{\"b\":1,\"a\":2}",
@@ -237,6 +239,11 @@ class ImporterTest {
                         "row 1, column \"v\": value \"1.234\""),
                 Arguments.of("double v", Double.NaN, DataType.ofNumeric(12, 2), "value \"NaN\""),
                 Arguments.of("double v", 0.1, DataType.REAL, "value \"0.1\""),
+                Arguments.of("int64 v (TIME(NANOS,false))", 1L, DataType.TIME, "0.000000001 seconds since midnight"),
+                Arguments.of("int32 v (TIME(MILLIS,false))", -1, DataType.TIME, "-0.001 seconds since midnight"),
+                Arguments.of("binary v (STRING)", "1.55", DataType.ofNumeric(12, 1), "value \"1.55\""),
+                Arguments.of("binary v (STRING)", "{1,1.55}", DataType.ofArray(DataType.ofNumeric(12, 1)), "value \"{1,1.55}\""),
+                Arguments.of("binary v (STRING)", "00:00:00.0000001", DataType.INTERVAL, "value \"00:00:00.0000001\""),
                 Arguments.of(
                         "int64 v (TIMESTAMP(NANOS,true))",
                         1L,
