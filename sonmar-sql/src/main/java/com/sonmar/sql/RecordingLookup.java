@@ -14,14 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
-/** Records the relations that binding one statement resolves. System relations are left out, because they never change. */
+/** Records the relations that binding one statement resolves. A cached plan does not depend on system tables, which change only with the release. */
 final class RecordingLookup implements TableLookup {
     private final TableLookup lookup;
     private final List<Resolution> resolutions = new ArrayList<>();
     private final Map<String, Source> sourcesByName = new HashMap<>();
 
+    private final Map<String, Source> systemSources = new HashMap<>();
     private final Map<RelationName, String> storedNames = new HashMap<>();
 
     private record Resolution(Function<TableLookup, Optional<?>> request, Object relation) {}
@@ -38,7 +38,7 @@ final class RecordingLookup implements TableLookup {
         Optional<List<Object>> findOtherAccesses(TableLookup current) {
             List<Resolution> accesses = resolutions.stream()
                     .filter(resolution ->
-                            resolution.relation() instanceof ReadAccess || resolution.relation() instanceof String)
+                            resolution.relation() instanceof ReadAccess || resolution.relation() instanceof String || resolution.relation() instanceof Boolean)
                     .toList();
             return new UsedRelations(accesses).areUnchanged(current)
                     ? Optional.empty()
@@ -119,7 +119,20 @@ final class RecordingLookup implements TableLookup {
 
     @Override
     public Optional<List<Column>> findSystemTable(String qualifiedName) {
-        return lookup.findSystemTable(qualifiedName);
+        Optional<List<Column>> columns = lookup.findSystemTable(qualifiedName);
+        columns.ifPresent(found -> {
+            int end = qualifiedName.indexOf('.');
+            systemSources.computeIfAbsent(
+                    new RelationName(qualifiedName.substring(0, end), qualifiedName.substring(end + 1)).encode(),
+                    _ -> Source.create(Source.SYSTEM_TABLE_ID, found));
+        });
+        return columns;
+    }
+
+    @Override
+    public boolean hidesCatalogTable(String name) {
+        return recordRequest(tables -> Optional.of(tables.hidesCatalogTable(name)))
+                .orElseThrow();
     }
 
     @Override
@@ -132,12 +145,15 @@ final class RecordingLookup implements TableLookup {
         return new UsedRelations(List.copyOf(resolutions));
     }
 
-    /** Returns the relations that the statement's own text names. */
+    /** Returns the relations that the statement's own text names, and the system tables that it or its views name. */
     Map<String, Source> getSources() {
-        return storedNames.entrySet().stream()
-                .filter(names -> sourcesByName.containsKey(names.getValue()))
-                .collect(Collectors.toUnmodifiableMap(
-                        names -> names.getKey().encode(), names -> sourcesByName.get(names.getValue())));
+        Map<String, Source> sources = new HashMap<>(systemSources);
+        storedNames.forEach((name, storedName) -> {
+            if (sourcesByName.get(storedName) instanceof Source source) {
+                sources.put(name.encode(), source);
+            }
+        });
+        return Map.copyOf(sources);
     }
 
     private <T> Optional<T> recordRequest(Function<TableLookup, Optional<T>> request) {

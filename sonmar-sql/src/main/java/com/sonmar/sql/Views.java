@@ -7,7 +7,6 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.binder.StatementBinder;
-import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.TableLookup;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ public final class Views {
     public static View defineView(
             String name, List<String> columnNames, String sql, @Nullable String timeZone, TableLookup tables) {
         RecordingLookup lookup = new RecordingLookup(tables);
-        List<Column> columns = toColumns(planQuery(sql, lookup).columns(), columnNames);
+        List<Column> columns = toColumns(StatementBinder.bindNewView(sql, lookup).columns(), columnNames);
         return new View(0, name, sql, columns, lookup.getSources(), timeZone, null);
     }
 
@@ -58,7 +57,4 @@ public final class Views {
         return toColumns(StatementBinder.bindView(view, tables, false).columns(), List.of());
     }
 
-    private static BoundStatement.Query planQuery(String sql, TableLookup tables) {
-        return (BoundStatement.Query) StatementBinder.bind(SqlParser.parseViewQuery(sql), tables, List.of());
-    }
 }

@@ -1,5 +1,8 @@
 package com.sonmar.sql;
 
+import com.sonmar.common.schema.CatalogObject.Source;
+import com.sonmar.common.schema.TableDefinition;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +43,77 @@ class StoredViewTest {
         assertThat(listColumnNames(database, "TABLE new_grants")).containsExactly("privilege", "table_dropped");
         assertThat(listColumnNames(database, ViewDefinition.formatQuery(oldView, database)))
                 .containsExactly("privilege");
+    }
+
+    @Test
+    void keepsItsColumnsWhenALaterReleaseExtendsASystemTable() {
+        TestDatabase database = new TestDatabase(new Planner());
+        database.putSystemTable("sonmar.nodes", createColumns("host", "zone"));
+        database.execute("CREATE TABLE owners (host text, added text)");
+        database.execute("CREATE VIEW hosts AS SELECT * FROM sonmar.nodes");
+        database.execute("CREATE VIEW owned AS SELECT zone, added FROM sonmar.nodes JOIN owners USING (host)");
+
+        database.putSystemTable("sonmar.nodes", createColumns("host", "added", "zone"));
+
+        assertColumnNames(database, "hosts", "host", "zone");
+        assertColumnNames(database, "owned", "zone", "added");
+    }
+
+    @Test
+    void viewsWithoutSystemSourcesHaveTheColumnsOfTheirRelease() {
+        TestDatabase database = new TestDatabase(new Planner());
+        database.putSystemTable("sonmar.kafka_tasks", createColumns("topic", "state", "checked", "added"));
+        database.execute("CREATE TABLE owners (topic text, state text)");
+        TableDefinition owners = database.findTable("owners").orElseThrow();
+        Map<String, Source> sources = Map.of("owners", Source.create(owners.id(), owners.columns()));
+        String star = "SELECT * FROM sonmar.kafka_tasks";
+        String join = "SELECT state FROM sonmar.kafka_tasks JOIN owners USING (topic)";
+        database.putView(new View(1000, "star_3", star, createColumns("topic"), Map.of(), "UTC", null));
+        database.putView(new View(1001, "star_4", star, createColumns("topic", "state", "checked"), Map.of(), "UTC", null));
+        database.putView(new View(1002, "join_3", join, createColumns("state"), sources, "UTC", null));
+
+        assertColumnNames(database, "star_3", "topic");
+        assertColumnNames(database, "star_4", "topic", "state", "checked");
+        assertColumnNames(database, "join_3", "state");
+        assertThat(listColumnNames(database, "SELECT a.topic AS first_topic, b.* FROM star_3 a, star_4 b")).hasSize(4);
+    }
+
+    @Test
+    void keepsItsTableWhenALaterReleaseAddsACatalogOfThatName() {
+        TestDatabase database = new TestDatabase(new Planner());
+        database.execute("CREATE TABLE pg_cast AS SELECT 1 AS actor WITH NO DATA");
+        database.execute("CREATE VIEW actors AS SELECT actor FROM pg_cast");
+
+        database.putSystemTable("pg_catalog.pg_cast", createColumns("castsource"));
+
+        assertColumnNames(database, "actors", "actor");
+    }
+
+    /** The text is valid with the system table of 0.3.0 and of 0.4.0, so only the stored types tell which release stored it. */
+    @Test
+    void subqueryOfAnEarlierReleaseKeepsItsOuterColumn() {
+        TestDatabase database = new TestDatabase(new Planner());
+        database.putSystemTable("sonmar.kafka_tasks", createColumns("topic", "checked"));
+        String query = "SELECT (SELECT checked FROM sonmar.kafka_tasks LIMIT 1) FROM (SELECT 1 AS checked) flags";
+        List<Column> columns = List.of(new Column(1, "checked", DataType.INTEGER, true));
+        View view = new View(1000, "flagged", query, columns, Map.of(), "UTC", null);
+        database.putView(view);
+
+        assertThat(Views.deriveColumns(view, database)).isEqualTo(columns);
+    }
+
+    /** Checks the view and the text that a dump has for it. */
+    private static void assertColumnNames(TestDatabase database, String viewName, String... expectedNames) {
+        View view = database.findView(viewName).orElseThrow();
+        assertThat(listColumnNames(database, "TABLE " + viewName)).containsExactly(expectedNames);
+        assertThat(listColumnNames(database, ViewDefinition.formatQuery(view, database)))
+                .containsExactly(expectedNames);
+    }
+
+    private static List<Column> createColumns(String... names) {
+        return IntStream.range(0, names.length)
+                .mapToObj(index -> new Column(index + 1, names[index], DataType.TEXT, true))
+                .toList();
     }
 
     @Test

@@ -23,8 +23,8 @@ public sealed interface CatalogObject {
     /**
      * A view. Its text is bound through {@code sources}, so renaming or adding a column changes only the value of a whole row.
      *
-     * @param sources the relation that each encoded {@link RelationName} in {@code sql} denoted when the view was defined; system relations are
-     *     left out
+     * @param sources the relation that each encoded {@link RelationName} in {@code sql} denoted when the view was defined; a system table has its qualified name, and
+     *     is left out by releases up to 0.4.0
      * @param timeZone the zone of the text's {@code timestamptz} literals; null in a view of a version that did not record it
      * @param summary null unless the view is materialized
      */
@@ -128,6 +128,18 @@ public sealed interface CatalogObject {
 
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
     record Source(long relationId, Map<Integer, String> columnNames) {
+        /** The {@code relationId} of every system table. No table or view has it. */
+        public static final long SYSTEM_TABLE_ID = 0;
+
+        /** Returns the distinct IDs of the tables and views among {@code sources}. */
+        public static List<Long> listRelationIds(Map<String, Source> sources) {
+            return sources.values().stream()
+                    .map(Source::relationId)
+                    .filter(id -> id != SYSTEM_TABLE_ID)
+                    .distinct()
+                    .toList();
+        }
+
         public static Source create(long relationId, List<Column> columns) {
             return new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name)));
         }

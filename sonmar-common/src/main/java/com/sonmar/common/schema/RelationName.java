@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param schema null if the name is not qualified
  */
 public record RelationName(@Nullable String schema, String name) {
+    /** Follows the name of a table in that of its primary key's index. */
+    public static final String KEY_INDEX_SUFFIX = "_pkey";
+
     /** No identifier has it. */
     private static final char SEPARATOR = '\0';
 

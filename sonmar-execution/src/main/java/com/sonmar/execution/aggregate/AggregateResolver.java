@@ -75,7 +75,7 @@ public final class AggregateResolver {
         TypeKind kind = type.kind();
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT, PERCENTILE_DISC -> kind == TypeKind.UNKNOWN ? DataType.TEXT : type;
-            case SUM, AVG -> isNumber(type) || kind == TypeKind.INTERVAL ? type : null;
+            case SUM, AVG -> isNumber(type) ? type : isDuration(kind) ? DataType.INTERVAL : null;
             case MIN, MAX -> {
                 if (kind == TypeKind.UNKNOWN || kind == TypeKind.VARCHAR) {
                     yield DataType.TEXT;
@@ -87,9 +87,14 @@ public final class AggregateResolver {
                 isNumber(type) ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
             case APPROX_PERCENTILE -> isCastableToDouble(type) ? DataType.DOUBLE : null;
             case PERCENTILE_CONT ->
-                kind == TypeKind.INTERVAL ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
+                isDuration(kind) ? DataType.INTERVAL : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
             default -> null;
         };
+    }
+
+    /** PostgreSQL converts a time to an interval implicitly. */
+    private static boolean isDuration(TypeKind kind) {
+        return kind == TypeKind.INTERVAL || kind == TypeKind.TIME;
     }
 
     private static DataType getResultType(AggregateFunction function, DataType valueType) {

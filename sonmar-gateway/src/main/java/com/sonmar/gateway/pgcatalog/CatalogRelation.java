@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.common.schema.RelationName;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.google.common.base.Splitter;
@@ -111,7 +112,7 @@ record CatalogRelation(
     }
 
     String getKeyName() {
-        return name + "_pkey";
+        return name + RelationName.KEY_INDEX_SUFFIX;
     }
 
     String getKeyDefinition() {

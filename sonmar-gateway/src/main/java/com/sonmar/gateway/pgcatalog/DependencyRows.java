@@ -1,5 +1,6 @@
 package com.sonmar.gateway.pgcatalog;
 
+import com.sonmar.common.schema.CatalogObject.Source;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -42,9 +43,7 @@ final class DependencyRows {
                         .map(relation -> createMembership(ObjectIds.PG_CLASS, relation.oid())),
                 streamStoredViews(snapshot).map(view -> createRuleDependency(view, view.oid(), "i")),
                 streamStoredViews(snapshot)
-                        .flatMap(view -> requireNonNull(view.view()).sources().values().stream()
-                                .map(source -> ObjectIds.forRelation(source.relationId()))
-                                .distinct()
+                        .flatMap(view -> Source.listRelationIds(requireNonNull(view.view()).sources()).stream().map(ObjectIds::forRelation)
                                 .sorted()
                                 .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))),
                 streamStoredViews(snapshot).flatMap(view -> listKeyDependencies(snapshot, view)),
@@ -52,10 +51,7 @@ final class DependencyRows {
     }
 
     private static Stream<CatalogRow> listDefaultDependencies(CatalogSnapshot.CatalogDefault entry) {
-        return entry.value().sources().values().stream()
-                .map(source -> ObjectIds.forRelation(source.relationId()))
-                .filter(sourceOid -> sourceOid != entry.table().oid())
-                .distinct()
+        return Source.listRelationIds(entry.value().sources()).stream().map(ObjectIds::forRelation).filter(sourceOid -> sourceOid != entry.table().oid())
                 .sorted()
                 .map(sourceOid ->
                         createDependency(ObjectIds.PG_ATTRDEF, entry.oid(), ObjectIds.PG_CLASS, sourceOid, "n"));

@@ -42,6 +42,11 @@ public record CatalogLookup(
     }
 
     @Override
+    public boolean hidesCatalogTable(String name) {
+        return searchPath.hidesCatalogTable(name, catalog);
+    }
+
+    @Override
     public String resolveNewName(RelationName name) {
         return searchPath.resolveNewName(name, catalog);
     }

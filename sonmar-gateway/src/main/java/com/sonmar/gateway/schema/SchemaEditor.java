@@ -63,7 +63,10 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
                 getRelation(refresh.name(), RelationKind.MATERIALIZED_VIEW);
             case SchemaCommand.SetComment comment -> setComment(comment);
             case SchemaCommand.CreateIndex index -> {
-                NamedRelation table = getRelation(index.table(), RelationKind.TABLE);
+                NamedRelation table = getRelation(index.table(), null);
+                if (table.kind() == RelationKind.VIEW) {
+                    throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a table or materialized view", table.name());
+                }
                 index.columnNames()
                         .forEach(name -> TableAlterations.getColumnIndex(table.name(), table.columns(), name));
                 notices.accept("Sonmar has no secondary indexes, skipping");

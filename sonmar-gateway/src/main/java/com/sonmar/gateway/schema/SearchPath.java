@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import com.sonmar.common.error.SqlState;
@@ -82,6 +83,14 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
                 : toUnusedName(
                         new RelationName(Objects.requireNonNullElse(name.schema(), "pg_catalog"), name.name()),
                         catalog);
+    }
+
+    /** Returns whether a relation called {@code name} precedes {@code pg_catalog}, which follows only the temporary schema unless the path has it. */
+    public boolean hidesCatalogTable(String name, Catalog catalog) {
+        return Stream.concat(
+                        Stream.of(Schema.TEMPORARY_ALIAS).filter(alias -> !schemaNames.contains(alias)),
+                        schemaNames.stream().limit(Math.max(0, schemaNames.indexOf("pg_catalog"))))
+                .anyMatch(schema -> catalog.hasRelation(resolveName(new RelationName(schema, name), catalog)));
     }
 
     /** Returns {@code name} for a message, unless a relation of public is called so. */

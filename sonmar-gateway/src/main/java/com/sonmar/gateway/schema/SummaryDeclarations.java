@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -47,7 +48,7 @@ final class SummaryDeclarations {
         TableDefinition table = aggregate == null ? null : findScannedTable(aggregate.input());
         if (aggregate == null
                 || table == null
-                || !view.sources().values().stream().allMatch(source -> source.relationId() == table.id())) {
+                || !Source.listRelationIds(view.sources()).stream().allMatch(id -> id == table.id())) {
             throw createError(view, "its query must aggregate one table, with no join, subquery or other view");
         }
         if (!TimeColumn.hasMicroseconds(table)) {

@@ -95,8 +95,7 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         Catalog latest = permissions.catalog();
         Traverser<Long> sources = Traverser.forGraph(id -> latest.findView(id).stream()
                 .filter(_ -> id == view.id() || !canReadRelation(id))
-                .flatMap(source -> source.sources().values().stream())
-                .map(Source::relationId)
+                .flatMap(source -> Source.listRelationIds(source.sources()).stream())
                 .toList());
         return Streams.stream(sources.breadthFirst(view.id()))
                 .allMatch(id -> latest.findView(id).isPresent() || canReadRelation(id));

@@ -219,14 +219,19 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
         boolean isInBlock = session.getTransaction().isInBlock();
         if (!isInBlock && !session.hasWriteGroup()) {
             session.getTemporarySchema().releaseSchema();
-        } else if ((isInBlock && target == Command.DiscardTarget.ALL)
-                || session.getPermissions()
-                        .catalog()
-                        .findSchema(session.getTemporarySchema().getName())
-                        .isPresent()) {
-            throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
-                    "DISCARD %s cannot run inside a transaction block", target);
+        } else if (target == Command.DiscardTarget.ALL && (isInBlock || hasTemporarySchema())) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.toException("DISCARD ALL cannot run inside a transaction block");
+        } else if (hasTemporarySchema()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "DISCARD TEMP inside a transaction is not supported; use DROP TABLE, or run it after COMMIT");
         }
+    }
+
+    private boolean hasTemporarySchema() {
+        return session.getPermissions()
+                .catalog()
+                .findSchema(session.getTemporarySchema().getName())
+                .isPresent();
     }
 
     private void warnIfOutsideBlock(String message) {

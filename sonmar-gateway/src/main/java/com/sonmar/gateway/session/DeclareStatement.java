@@ -23,7 +23,8 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
         session.checkNotFailed();
         Transaction transaction = session.getTransaction();
         query.setOutlivesTransaction(command.withHold());
-        if (!command.withHold()) {
+        // The statements of one message or pipeline form an implicit transaction block.
+        if (!command.withHold() && !transaction.mayContinue() && !session.hasWriteGroup()) {
             transaction.checkInBlock("DECLARE CURSOR");
         }
         transaction.getCursors().openCursor(command.name(), command.withHold(), () -> startQuery(parameters));

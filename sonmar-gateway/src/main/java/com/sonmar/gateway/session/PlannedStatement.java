@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.common.schema.TableDefinition;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -158,12 +159,14 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult executeWrite(List<Value> parameters) {
-        session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
         if (statement.kind() == Kind.CALL) {
             session.getCuts().releaseCutBeforeWrite();
         }
         PinnedCut planningCut = session.getCuts().getPlanningCut();
         BoundStatement bound = planStatement(planningCut);
+        if (!writesTemporaryTable(bound)) {
+            session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
+        }
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
         StatementResult result = switch (bound) {
@@ -189,6 +192,19 @@ final class PlannedStatement implements SessionStatement {
         };
         session.getAudit().recordStatement(statement, bound, sql, parameters);
         return result;
+    }
+
+    /** As in PostgreSQL, a read-only transaction may change the rows of a temporary table. */
+    private boolean writesTemporaryTable(BoundStatement bound) {
+        TableDefinition table = switch (bound) {
+            case BoundStatement.Insert insert -> insert.table();
+            case BoundStatement.Update update -> update.table();
+            case BoundStatement.Delete delete -> delete.table();
+            case BoundStatement.Merge merge -> merge.table();
+            case BoundStatement.CopyFrom copy -> copy.table();
+            default -> null;
+        };
+        return table != null && session.getSearchPath().isTemporaryRelation(table.name());
     }
 
     private boolean isRead() {

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.schema.ColumnDefault;
+import com.sonmar.sql.Defaults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,7 +28,6 @@ import com.sonmar.sql.statement.SchemaCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -130,17 +131,34 @@ class SchemaEditorTest {
     }
 
     @Test
-    void storedRegclassLiteralOfAnIndexNeedsItsSchemaOutsidePublic() {
+    void storedRegclassLiteralOfAnIndexDependsOnItsTable() {
         draft.applyEdit(CatalogEdit.forObject(new Schema(10, "east", Account.ADMIN_ID)));
-        TableDefinition table = createTable(1, "orders");
-        Consumer<String> defineCondition = name ->
-                Policies.defineCondition(table, "id = '" + name + "'::regclass::oid::int", "UTC", draft.getLookup());
-        defineCondition.accept("orders_pkey");
-
+        List<Column> columns = List.of(new Column(1, "id", DataType.INTEGER, false));
+        TableDefinition table = new TableDefinition(1, "east.orders", columns, List.of(0), 1, List.of(0), null);
+        new SchemaEditor(draft, List::of, _ -> {}).createTable(table, false, Map.of());
         draft.setSearchPath(new SearchPath(List.of("east", "public"), Schema.TEMPORARY_ALIAS));
+        View view = Views.defineView(
+                "keys", List.of(), "SELECT 'orders_pkey'::regclass::oid::bigint AS id", "UTC", draft.getLookup());
 
-        assertThatThrownBy(() -> defineCondition.accept("orders_pkey")).hasMessageContaining("needs its schema");
-        defineCondition.accept("east.orders_pkey");
+        draft.setSearchPath(SearchPath.DEFAULT);
+
+        assertThat(view.dependsOn(1)).isTrue();
+        assertThat(ViewDefinition.formatQuery(view, draft.getLookup())).contains("'east.orders_pkey'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "public.missing", "absent.orders", "orders_pkey"})
+    void refusesToStoreARegclassLiteralThatNamesNoRelation(String name) {
+        TableDefinition table = createTable(1, "orders");
+        String oid = "'" + name + "'::regclass::oid::int";
+        String message = "relation \"" + name + "\" does not exist";
+
+        assertThatThrownBy(() -> replaceView("SELECT " + oid)).hasMessage(message);
+        assertThatThrownBy(() -> Policies.defineCondition(table, "id = " + oid, "UTC", draft.getLookup()))
+                .hasMessage(message);
+        assertThatThrownBy(() -> Defaults.defineDefault(
+                        table.columns().getFirst(), new ColumnDefault(oid, "UTC"), draft.getLookup()))
+                .hasMessage(message);
     }
 
     @ParameterizedTest

@@ -6,7 +6,6 @@ import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the output columns of each select item
  * @param literalOffsets the offset of each literal, by the identity of its value
  * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone, and the qualified name of each {@code regclass} that the search path does not find
- * @param omittedSystemColumns the columns that its system tables have gained since
  * @param groupedKeyTableIds the tables whose primary key lets it read a column that is not grouped
  */
 record NameUses(
@@ -32,7 +30,6 @@ record NameUses(
         Map<SelectItem, List<Output>> outputs,
         IdentityHashMap<Value, Integer> literalOffsets,
         IdentityHashMap<Value, String> zonedLiterals,
-        Set<String> omittedSystemColumns,
         Set<Long> groupedKeyTableIds) {
     /** {@code table} is null unless a star selects the output from one table. */
     record Output(String label, Scope.@Nullable Table table) {}
@@ -45,7 +42,6 @@ record NameUses(
                 new HashMap<>(),
                 new IdentityHashMap<>(),
                 new IdentityHashMap<>(),
-                new HashSet<>(),
                 new TreeSet<>());
     }
 

@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import static com.sonmar.common.schema.RelationName.KEY_INDEX_SUFFIX;
+import java.util.stream.Stream;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.google.common.collect.Lists;
@@ -38,13 +40,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
+/** Resolves the names of relations in one statement. The sources of a stored text come before all other relations. */
 final class NamedRelations {
     private static final int MAX_VIEW_EXPANSION_COUNT = 1000;
     private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
-
-    /** By system table, the last column, which did not exist when the views without a time zone were stored. */
-    private static final Map<String, String> ADDED_SYSTEM_COLUMNS = Map.of("sonmar.grants", "table_dropped");
 
     private final TableLookup tables;
     private final Map<Long, TableDefinition> storedTablesById = new HashMap<>();
@@ -62,7 +61,12 @@ final class NamedRelations {
     private final Set<Long> policyTableIds = new HashSet<>();
 
     private boolean isPolicyText;
-    private boolean omitsAddedSystemColumns;
+
+    /** Gives the release that stored the text that is being bound, if its sources lack a system table that it reads. */
+    private Supplier<EarlierRelease> earlierRelease = () -> EarlierRelease.V0_4;
+
+    private final Map<Long, EarlierRelease> releasesByViewId = new HashMap<>();
+    private boolean isDefinition;
     private int viewExpansionCount;
     private int viewDepth;
     private boolean omitsWholeRows;
@@ -83,20 +87,8 @@ final class NamedRelations {
      */
     @Nullable
     BoundQuery findRelation(BindContext context, TableReference reference) {
-        String systemName = toSystemName(reference);
-        List<Column> columns = tables.findSystemTable(systemName).orElse(null);
-        if (columns != null) {
-            PlanNode plan = new PlanNode.TableFunction(
-                    systemName, List.of(), columns.stream().map(Column::type).toList());
-            BoundQuery table = BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
-            String omittedName = omitsAddedSystemColumns ? ADDED_SYSTEM_COLUMNS.get(systemName) : null;
-            if (omittedName != null) {
-                recordUse(names -> names.omittedSystemColumns().add(omittedName));
-            }
-            List<String> names = getNames(columns).stream()
-                    .filter(name -> !name.equals(omittedName))
-                    .toList();
-            return new BoundQuery(table.input(), names, table.outputs());
+        if (isSystemTable(reference)) {
+            return bindSystemTable(context, reference);
         }
 
         Source source = findSource(reference);
@@ -118,7 +110,7 @@ final class NamedRelations {
         materializedView = view.summary() == null || omitsWholeRows ? null : view;
         BoundQuery query;
         try {
-            query = bindViewText(context, view.sql(), view.sources(), view.timeZone(), null);
+            query = bindStoredView(context, view, null);
         } finally {
             readerId = outerReaderId;
             materializedView = outerMaterializedView;
@@ -137,6 +129,84 @@ final class NamedRelations {
         return new BoundQuery(visible.input(), names, visible.outputs());
     }
 
+    private BoundQuery bindSystemTable(BindContext context, TableReference reference) {
+        String systemName = toSystemName(reference).toString();
+        List<Column> columns = tables.findSystemTable(systemName).orElseThrow();
+        PlanNode plan = new PlanNode.TableFunction(
+                systemName, List.of(), columns.stream().map(Column::type).toList());
+        BoundQuery table = BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
+        if (viewDepth <= newTextDepth) {
+            return table;
+        }
+        List<Column> storedColumns = listStoredColumns(toSystemName(reference)).stream()
+                .flatMap(name -> columns.stream().filter(column -> column.name().equals(name)))
+                .toList();
+        List<Column> orderedColumns =
+                Stream.concat(storedColumns.stream(), columns.stream()).distinct().toList();
+        recordUse(names -> names.relations()
+                .put(
+                        reference,
+                        new RelationUse(
+                                reference,
+                                Source.create(Source.SYSTEM_TABLE_ID, storedColumns),
+                                Objects.requireNonNull(toSystemName(reference).schema()),
+                                reference.name(),
+                                isSystemTableInSearchPath(reference.toRelationName()),
+                                orderedColumns)));
+        return new BoundQuery(
+                table.input(),
+                getNames(storedColumns),
+                orderedColumns.stream()
+                        .map(column -> table.outputs().get(columns.indexOf(column)))
+                        .toList());
+    }
+
+    /** Returns the columns that a system table had when the text that is being bound was stored. */
+    private List<String> listStoredColumns(RelationName systemName) {
+        if (sources.get(systemName.encode()) instanceof Source source) {
+            return List.copyOf(new TreeMap<>(source.columnNames()).values());
+        }
+        List<String> oldestNames = EarlierRelease.V0_2.listColumns(systemName.toString());
+        return oldestNames.equals(EarlierRelease.V0_4.listColumns(systemName.toString()))
+                ? oldestNames
+                : earlierRelease.get().listColumns(systemName.toString());
+    }
+
+    /** The views of 0.3.0 and 0.4.0 have the same format, so the release is the one in which the text best matches the view's columns. */
+    private EarlierRelease inferRelease(View view) {
+        if (view.timeZone() == null) {
+            return EarlierRelease.V0_2;
+        }
+        if (!releasesByViewId.containsKey(view.id())) {
+            boolean isOlder = countMatchingColumns(view, EarlierRelease.V0_3) > countMatchingColumns(view, EarlierRelease.V0_4);
+            releasesByViewId.put(view.id(), isOlder ? EarlierRelease.V0_3 : EarlierRelease.V0_4);
+        }
+        return Objects.requireNonNull(releasesByViewId.get(view.id()));
+    }
+
+    /** Returns how many columns of {@code view} have their stored kind of type in {@code release}, or -1 if its text is invalid there. */
+    private long countMatchingColumns(View view, EarlierRelease release) {
+        BindContext context = ExpressionDefinitions.createContext(tables);
+        NamedRelations trial = context.getNamedRelations();
+        trial.readerId = readerId;
+        trial.policyTableIds.addAll(policyTableIds);
+        trial.releasesByViewId.putAll(releasesByViewId);
+        trial.releasesByViewId.put(view.id(), release);
+        try {
+            List<Expression> outputs = trial.bindStoredView(context, view, null).outputs();
+            return outputs.size() != view.columns().size()
+                    ? -1
+                    : IntStream.range(0, outputs.size())
+                            .filter(index -> outputs.get(index).type().kind() == view.columns().get(index).type().kind())
+                            .count();
+        } catch (SonmarException _) {
+            return -1;
+        } finally {
+            trial.releasesByViewId.remove(view.id());
+            releasesByViewId.putAll(trial.releasesByViewId);
+        }
+    }
+
     /** Returns what the text that is being bound reads of a table or view. */
     ReadAccess resolveAccess(long relationId) {
         return tables.resolveAccess(relationId, readerId);
@@ -149,6 +219,12 @@ final class NamedRelations {
     /** Declares that the next view, policy or default is not stored yet, and so has no sources. */
     void useSearchPath() {
         newTextDepth = 1;
+        markDefinition();
+    }
+
+    /** Declares that the text will be stored, so its {@code regclass} literals must name relations. */
+    void markDefinition() {
+        isDefinition = true;
     }
 
     /** Throws SQLSTATE 0A000 in the text of a materialized view. Release 0.4.0 accepted session values there, and did not store them. */
@@ -172,7 +248,6 @@ final class NamedRelations {
     /** Returns the current names of the columns of the view that {@code reference} names, or nothing if it is no view inside a view. */
     Optional<List<String>> findCurrentViewColumns(TableReference reference) {
         return Optional.ofNullable(findSource(reference))
-                .filter(_ -> !isSystemTable(reference))
                 .flatMap(source -> tables.findViewById(source.relationId()))
                 .map(view -> getNames(view.columns()));
     }
@@ -213,7 +288,7 @@ final class NamedRelations {
     @Nullable
     Alias resolveAlias(TableReference reference) {
         Source source = findSource(reference);
-        if (source == null || isSystemTable(reference)) {
+        if (source == null) {
             return reference.alias();
         }
         RelationUse relation = tables.findViewById(source.relationId())
@@ -261,7 +336,7 @@ final class NamedRelations {
      */
     SortedMap<Integer, String> mapDroppedColumns(TableReference reference) {
         SortedMap<Integer, String> namesByIndex = new TreeMap<>();
-        if (isPolicyText && !isSystemTable(reference) && findSource(reference) instanceof Source source) {
+        if (isPolicyText && findSource(reference) instanceof Source source) {
             List<Integer> currentIds = Lists.transform(
                     tables.findViewById(source.relationId())
                             .map(View::columns)
@@ -288,41 +363,74 @@ final class NamedRelations {
         TableReference reference = literal.object() instanceof Object text
                 ? SqlParser.parseRelationName(text.toString()).orElse(null)
                 : null;
-        if (reference == null || isSystemTable(reference)) {
+        if (reference == null) {
             return literal;
         }
-        String storedName;
-        if (findSource(reference) instanceof Source source) {
-            storedName = tables.findViewById(source.relationId())
-                    .map(View::name)
-                    .orElseGet(() -> getStoredTable(getTable(reference)).name());
-        } else if (viewDepth > newTextDepth && reference.schema() == null) {
-            storedName = resolveWithoutSearchPath(reference.name());
+        boolean isStored = viewDepth > newTextDepth;
+        if (isSystemTable(reference)) {
+            return viewDepth > 0 ? createNameLiteral(literal, toSystemName(reference)) : literal;
+        }
+        RelationName current;
+        if (findStoredName(reference) instanceof String storedName) {
+            current = tables.splitName(storedName);
+        } else if (findKeyIndex(reference) instanceof RelationName index) {
+            current = index;
+        } else if (isStored && reference.schema() == null) {
+            current = tables.splitName(resolveWithoutSearchPath(reference.name()));
+        } else if (isDefinition && !isStored) {
+            throw SqlState.UNDEFINED_TABLE.toException("relation \"%s\" does not exist", reference.toRelationName());
         } else {
-            storedName = resolveName(reference);
-            if (tables.findTable(storedName).isEmpty()
-                    && tables.findView(storedName).isEmpty()) {
-                checkStorableLiteral(reference);
-                return literal;
-            }
+            return literal;
         }
-        RelationName current = tables.splitName(storedName);
-        String name = quoteIdentifier(Objects.requireNonNull(current.schema())) + "." + quoteIdentifier(current.name());
-        if (uses != null && !resolveName(reference).equals(storedName)) {
-            uses.zonedLiterals().put(literal, name);
+        Value qualified = createNameLiteral(literal, current);
+        if (uses != null && !isInScope(reference.toRelationName(), current.toStoredName())) {
+            uses.zonedLiterals().put(literal, String.valueOf(qualified.object()));
         }
-        return new Value(literal.type(), ByteString.ofUtf8(name));
+        return qualified;
     }
 
-    /** The literal of an index has no source, so a stored text later resolves it in {@code public}. */
-    private void checkStorableLiteral(TableReference reference) {
-        if (viewDepth > 0
-                && reference.schema() == null
-                && !resolveName(reference).equals(reference.name())) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "the regclass literal \"%s\" of a view, policy or default names no table or view, so it needs its schema",
-                    reference.name());
+    private static Value createNameLiteral(Value literal, RelationName name) {
+        return new Value(
+                literal.type(),
+                ByteString.ofUtf8(
+                        quoteIdentifier(Objects.requireNonNull(name.schema())) + "." + quoteIdentifier(name.name())));
+    }
+
+    /** Returns the stored name of the table or view that {@code reference} denotes. An unqualified name of a stored text needs a source. */
+    private @Nullable String findStoredName(TableReference reference) {
+        if (findSource(reference) instanceof Source source) {
+            return tables.findViewById(source.relationId())
+                    .map(View::name)
+                    .orElseGet(() -> getStoredTable(getTable(reference)).name());
         }
+        if (viewDepth > newTextDepth && reference.schema() == null) {
+            return null;
+        }
+        String storedName = resolveName(reference);
+        return tables.findTable(storedName).isPresent()
+                        || tables.findView(storedName).isPresent()
+                ? storedName
+                : null;
+    }
+
+    /** Returns the current name of the index of a primary key that {@code reference} denotes. Its table is the source. */
+    private @Nullable RelationName findKeyIndex(TableReference reference) {
+        String name = reference.name();
+        if (!name.endsWith(KEY_INDEX_SUFFIX)) {
+            return null;
+        }
+        TableReference tableReference = new TableReference(
+                reference.offset(),
+                reference.schema(),
+                name.substring(0, name.length() - KEY_INDEX_SUFFIX.length()),
+                null);
+        Optional<TableDefinition> table = findSource(tableReference) instanceof Source source
+                ? tables.findTableById(source.relationId())
+                : Optional.ofNullable(findStoredName(tableReference)).flatMap(tables::findTable);
+        return table.filter(TableDefinition::isKeyed)
+                .map(keyed -> tables.splitName(keyed.name()))
+                .map(current -> new RelationName(current.schema(), current.name() + KEY_INDEX_SUFFIX))
+                .orElse(null);
     }
 
     /** Resolves a stored literal without a source, as release 0.4.0 wrote it. Its author's search path is unknown, so the name must be unique. */
@@ -352,22 +460,37 @@ final class NamedRelations {
         return tables.resolveName(reference.toRelationName());
     }
 
-    /** Releases up to 0.3.0 recorded {@code public.t} as {@code t}. */
+    /** Returns the table or view that a name of a stored text denotes. Releases up to 0.3.0 recorded {@code public.t} as {@code t}. */
     private @Nullable Source findSource(TableReference reference) {
         RelationName name = reference.toRelationName();
         Source source = sources.get(name.encode());
-        return source == null && name.isPublicOrUnqualified() ? sources.get(name.name()) : source;
+        if (source == null && name.isPublicOrUnqualified()) {
+            return sources.get(name.name());
+        }
+        return source == null || source.relationId() == Source.SYSTEM_TABLE_ID ? null : source;
     }
 
     boolean isSystemTable(TableReference reference) {
-        return tables.findSystemTable(toSystemName(reference)).isPresent();
+        return viewDepth > newTextDepth
+                ? findSource(reference) == null
+                        && tables.findSystemTable(toSystemName(reference).toString())
+                                .isPresent()
+                : isSystemTableInSearchPath(reference.toRelationName());
+    }
+
+    private boolean isSystemTableInSearchPath(RelationName name) {
+        return tables.findSystemTable(toSystemName(name).toString()).isPresent()
+                && (name.schema() != null || !tables.hidesCatalogTable(name.name()));
+    }
+
+    /** Returns whether {@code name}, in a new statement of the session, denotes the relation {@code storedName}. */
+    private boolean isInScope(RelationName name, String storedName) {
+        return !isSystemTableInSearchPath(name) && tables.resolveName(name).equals(storedName);
     }
 
     private RelationUse createUse(TableReference reference, Source source, String storedName, List<Column> columns) {
         RelationName current = tables.splitName(storedName);
-        boolean isInScope = uses == null
-                || tables.resolveName(new RelationName(reference.schema(), current.name()))
-                        .equals(storedName);
+        boolean isInScope = uses == null || isInScope(new RelationName(reference.schema(), current.name()), storedName);
         return new RelationUse(
                 reference, source, Objects.requireNonNull(current.schema()), current.name(), isInScope, columns);
     }
@@ -380,6 +503,22 @@ final class NamedRelations {
     void recordUse(Consumer<NameUses> recorder) {
         if (uses != null) {
             recorder.accept(uses);
+        }
+    }
+
+    BoundQuery bindStoredView(BindContext context, View view, @Nullable NameUses viewUses) {
+        return bindWithRelease(
+                () -> inferRelease(view),
+                () -> bindViewText(context, view.sql(), view.sources(), view.timeZone(), viewUses));
+    }
+
+    private <T> T bindWithRelease(Supplier<EarlierRelease> release, Supplier<T> binding) {
+        Supplier<EarlierRelease> outerRelease = earlierRelease;
+        earlierRelease = release;
+        try {
+            return binding.get();
+        } finally {
+            earlierRelease = outerRelease;
         }
     }
 
@@ -412,7 +551,8 @@ final class NamedRelations {
         }
         Map<Long, TableDefinition> outerTablesById = Map.copyOf(storedTablesById);
         try {
-            return bindStoredText(context, condition.sources(), condition.timeZone(), textUses, true, binding);
+            // Release 0.4.0 was the first with policies.
+            return bindWithRelease(() -> EarlierRelease.V0_4, () -> bindStoredText(context, condition.sources(), condition.timeZone(), textUses, true, binding));
         } finally {
             storedTablesById.putAll(outerTablesById);
             policyTableIds.remove(table.id());
@@ -453,8 +593,6 @@ final class NamedRelations {
         Map<String, Source> outerSources = sources;
         NameUses outerUses = uses;
         boolean isOuterPolicyText = isPolicyText;
-        boolean outerOmitsAddedSystemColumns = omitsAddedSystemColumns;
-        omitsAddedSystemColumns = timeZone == null;
         sources = viewSources;
         uses = viewUses;
         isPolicyText = isPolicy;
@@ -472,7 +610,6 @@ final class NamedRelations {
             sources = outerSources;
             uses = outerUses;
             isPolicyText = isOuterPolicyText;
-            omitsAddedSystemColumns = outerOmitsAddedSystemColumns;
             context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
         }
     }
@@ -490,7 +627,11 @@ final class NamedRelations {
         return columns.stream().map(Column::name).toList();
     }
 
-    private static String toSystemName(TableReference reference) {
-        return Objects.requireNonNullElse(reference.schema(), "pg_catalog") + "." + reference.name();
+    private static RelationName toSystemName(TableReference reference) {
+        return toSystemName(reference.toRelationName());
+    }
+
+    private static RelationName toSystemName(RelationName name) {
+        return new RelationName(Objects.requireNonNullElse(name.schema(), "pg_catalog"), name.name());
     }
 }

@@ -61,6 +61,14 @@ public final class StatementBinder {
         return new StatementBinder(context, statement).bindStatement(statement.syntax());
     }
 
+    /** Binds the query {@code sql} of a new view, whose names are in the search path of {@code tables}. */
+    public static BoundStatement.Query bindNewView(String sql, TableLookup tables) {
+        DataStatement query = SqlParser.parseViewQuery(sql);
+        BindContext context = new BindContext(query, tables, List.of());
+        context.getNamedRelations().markDefinition();
+        return (BoundStatement.Query) new StatementBinder(context, query).bindStatement(query.syntax());
+    }
+
     /** Binds a query of {@code view}. If it {@code omitsWholeRows}, a relation's row, as a value, has no column. */
     public static BoundStatement.Query bindView(View view, TableLookup tables, boolean omitsWholeRows) {
         String sql = "TABLE target";

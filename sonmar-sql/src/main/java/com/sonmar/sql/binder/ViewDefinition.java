@@ -114,12 +114,13 @@ public final class ViewDefinition {
     private Optional<PlanNode> planText(String sql, boolean isNew) {
         try {
             BindContext context = new BindContext(SqlParser.parseViewQuery(sql), tables, List.of());
+            NamedRelations relations = context.getNamedRelations();
             if (isNew) {
-                context.getNamedRelations().useSearchPath();
+                relations.useSearchPath();
             }
-            BoundQuery query = context.getNamedRelations()
-                    .bindViewText(
-                            context, sql, isNew ? Map.of() : view.sources(), view.timeZone(), isNew ? null : uses);
+            BoundQuery query = isNew
+                    ? relations.bindViewText(context, sql, Map.of(), view.timeZone(), null)
+                    : relations.bindStoredView(context, view, uses);
             return query.outputs().size() == columnNames.size()
                     ? Optional.of(query.toRelation().toPlan())
                     : Optional.empty();

@@ -67,6 +67,7 @@ final class DefinitionParser {
         List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
         skipCommitAction();
         tokens.expect("as");
+        tokens.refuse("execute", "CREATE TABLE AS EXECUTE");
         QueryNode query = queries.parseQuery(queries.parseCommonTables());
         boolean withData = tokens.acceptSequence("with", "data") || !tokens.acceptSequence("with", "no", "data");
         return new StatementNode.CreateTableAsNode(name, ifNotExists, columnNames, options, query, withData);

@@ -161,6 +161,10 @@ final class SchemaCommandParser {
             String name = parseName();
             tokens.refuse("(", "an index on an expression");
             tokens.acceptAny("asc", "desc");
+            if (!tokens.acceptSequence("nulls", "first")) {
+                tokens.acceptSequence("nulls", "last");
+            }
+            tokens.refuse("collate", "COLLATE in CREATE INDEX");
             return name;
         });
         if (!tokens.isAtStatementEnd()) {

@@ -63,6 +63,11 @@ public interface TableLookup {
         return Optional.empty();
     }
 
+    /** Returns whether the search path has a relation called {@code name} before {@code pg_catalog}. */
+    default boolean hidesCatalogTable(String name) {
+        return false;
+    }
+
     /** Returns what the role {@code readerId} reads of a table or view. */
     default ReadAccess resolveAccess(long relationId, long readerId) {
         return ReadAccess.UNRESTRICTED;

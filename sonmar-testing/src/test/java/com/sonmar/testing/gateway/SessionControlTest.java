@@ -56,6 +56,13 @@ class SessionControlTest {
     }
 
     @Test
+    void keepsACursorUntilTheEndOfItsImplicitTransaction() throws SQLException {
+        first.execute("DECLARE implicit CURSOR FOR SELECT 7; FETCH implicit");
+
+        first.assertFails("34000", "FETCH implicit");
+    }
+
+    @Test
     void keepsCutAndPositionOfCursors() throws SQLException {
         first.execute(
                 "CREATE TABLE numbers (id integer PRIMARY KEY); INSERT INTO numbers SELECT generate_series(1, 20000)");

@@ -245,6 +245,7 @@ class MaterializedViewTest {
                 CREATE_DAILY.replace("VIEW", "VIEW IF NOT EXISTS"),
                 "REFRESH MATERIALIZED VIEW CONCURRENTLY daily",
                 "COMMENT ON MATERIALIZED VIEW daily IS 'totals'",
+                "CREATE INDEX ON daily (day)",
                 "ALTER MATERIALIZED VIEW daily RENAME TO totals",
                 "CREATE VIEW plain AS TABLE events",
                 "BEGIN; " + CREATE_DAILY + "; ROLLBACK");
@@ -256,6 +257,7 @@ class MaterializedViewTest {
                 "DROP VIEW totals",
                 "CREATE OR REPLACE VIEW totals AS SELECT 1",
                 "DROP MATERIALIZED VIEW plain",
+                "CREATE INDEX ON plain (t)",
                 "REFRESH MATERIALIZED VIEW events")) {
             client.assertFails("42809", statement);
         }

@@ -39,3 +39,31 @@ tia> DISCARD TEMP
 tia> TABLE chosen
 tia> CREATE TEMP TABLE chosen AS SELECT 3 AS three
 tia> TABLE chosen
+tia> BEGIN READ ONLY; INSERT INTO chosen VALUES (4), (5); UPDATE chosen SET three = 6 WHERE three = 5; DELETE FROM chosen WHERE three = 3; COMMIT
+tia> SELECT three FROM chosen ORDER BY 1
+BEGIN READ ONLY; INSERT INTO prices VALUES (3, 30)
+ROLLBACK
+CREATE VIEW catalog_tables AS SELECT count(*) > 1 AS many, 'pg_tables'::regclass::oid = 'pg_catalog.pg_tables'::regclass::oid AS same FROM pg_tables
+CREATE TABLE public.pg_tables AS SELECT 1 AS id
+SELECT count(*) = 1 FROM pg_tables
+SET search_path = public, pg_catalog
+SELECT count(*) = 1 FROM pg_tables
+SELECT 'pg_tables'::regclass::text, 'pg_catalog.pg_tables'::regclass::text, 'public.pg_tables'::regclass::text
+CREATE VIEW own_tables AS SELECT id, 'pg_tables'::regclass::oid = 'public.pg_tables'::regclass::oid AS same FROM pg_tables
+TABLE catalog_tables
+RESET search_path
+TABLE own_tables
+CREATE TEMP TABLE pg_tables AS SELECT 2 AS id
+SELECT count(*) = 1 FROM pg_tables
+TABLE pg_tables
+TABLE catalog_tables
+TABLE own_tables
+SET search_path = public, pg_temp
+SELECT count(*) = 1 FROM pg_tables
+RESET search_path
+DROP VIEW catalog_tables, own_tables
+DROP TABLE pg_temp.pg_tables, public.pg_tables
+CREATE VIEW dangling AS SELECT 'missing'::regclass::oid::bigint AS id
+CREATE INDEX ON prices (price DESC NULLS LAST, id NULLS FIRST)
+DECLARE listed CURSOR FOR SELECT id FROM prices ORDER BY id
+SELECT avg(t), sum(t), percentile_cont(0.5) WITHIN GROUP (ORDER BY t), count(*) FILTER (WHERE t > interval '11 hours' AND interval '1 day' >= t AND t IN (interval '12 hours', interval '1 hour')) FROM (VALUES (time '10:00'), ('12:00')) stores (t)
