@@ -37,8 +37,9 @@ final class RecordingLookup implements TableLookup {
         /** Returns what the names denote in {@code current} and what its role reads of them, or nothing if that is what was recorded. */
         Optional<List<Object>> findOtherAccesses(TableLookup current) {
             List<Resolution> accesses = resolutions.stream()
-                    .filter(resolution ->
-                            resolution.relation() instanceof ReadAccess || resolution.relation() instanceof String || resolution.relation() instanceof Boolean)
+                    .filter(resolution -> resolution.relation() instanceof ReadAccess
+                            || resolution.relation() instanceof String
+                            || resolution.relation() instanceof Boolean)
                     .toList();
             return new UsedRelations(accesses).areUnchanged(current)
                     ? Optional.empty()

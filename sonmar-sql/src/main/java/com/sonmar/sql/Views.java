@@ -23,7 +23,8 @@ public final class Views {
     public static View defineView(
             String name, List<String> columnNames, String sql, @Nullable String timeZone, TableLookup tables) {
         RecordingLookup lookup = new RecordingLookup(tables);
-        List<Column> columns = toColumns(StatementBinder.bindNewView(sql, lookup).columns(), columnNames);
+        List<Column> columns =
+                toColumns(StatementBinder.bindNewView(sql, lookup).columns(), columnNames);
         return new View(0, name, sql, columns, lookup.getSources(), timeZone, null);
     }
 
@@ -56,5 +57,4 @@ public final class Views {
     public static List<Column> deriveColumns(View view, TableLookup tables) {
         return toColumns(StatementBinder.bindView(view, tables, false).columns(), List.of());
     }
-
 }

@@ -1,17 +1,17 @@
 package com.sonmar.sql;
 
-import com.sonmar.common.schema.CatalogObject.Source;
-import com.sonmar.common.schema.TableDefinition;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.binder.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Views that an earlier release stored. */
@@ -69,13 +69,15 @@ class StoredViewTest {
         String star = "SELECT * FROM sonmar.kafka_tasks";
         String join = "SELECT state FROM sonmar.kafka_tasks JOIN owners USING (topic)";
         database.putView(new View(1000, "star_3", star, createColumns("topic"), Map.of(), "UTC", null));
-        database.putView(new View(1001, "star_4", star, createColumns("topic", "state", "checked"), Map.of(), "UTC", null));
+        database.putView(
+                new View(1001, "star_4", star, createColumns("topic", "state", "checked"), Map.of(), "UTC", null));
         database.putView(new View(1002, "join_3", join, createColumns("state"), sources, "UTC", null));
 
         assertColumnNames(database, "star_3", "topic");
         assertColumnNames(database, "star_4", "topic", "state", "checked");
         assertColumnNames(database, "join_3", "state");
-        assertThat(listColumnNames(database, "SELECT a.topic AS first_topic, b.* FROM star_3 a, star_4 b")).hasSize(4);
+        assertThat(listColumnNames(database, "SELECT a.topic AS first_topic, b.* FROM star_3 a, star_4 b"))
+                .hasSize(4);
     }
 
     @Test

@@ -103,9 +103,12 @@ public final class TypeCoercion {
     /** Like {@link #getComparisonType}, but returns null if there is none. */
     public static @Nullable DataType findComparisonType(List<DataType> types) {
         // An operator converts a time to an interval, although their categories differ.
-        DataType common = findCommonType(types.contains(DataType.INTERVAL)
-                ? types.stream().map(type -> type.kind() == TypeKind.TIME ? DataType.INTERVAL : type).toList()
-                : types);
+        DataType common = findCommonType(
+                types.contains(DataType.INTERVAL)
+                        ? types.stream()
+                                .map(type -> type.kind() == TypeKind.TIME ? DataType.INTERVAL : type)
+                                .toList()
+                        : types);
         if (DataType.JSON.equals(common)) {
             return null;
         }

@@ -30,13 +30,15 @@ enum EarlierRelease {
 
     List<String> listColumns(String systemName) {
         return COLUMNS_BY_TABLE.getOrDefault(systemName, List.of()).stream()
-                .filter(column -> compareTo(FIRST_RELEASES_BY_COLUMN.getOrDefault(systemName + "." + column, V0_2)) >= 0)
+                .filter(column ->
+                        compareTo(FIRST_RELEASES_BY_COLUMN.getOrDefault(systemName + "." + column, V0_2)) >= 0)
                 .toList();
     }
 
     private static Map<String, List<String>> readColumns(String resourceName) {
         try {
-            return Resources.readLines(Resources.getResource(EarlierRelease.class, resourceName), StandardCharsets.UTF_8)
+            return Resources.readLines(
+                            Resources.getResource(EarlierRelease.class, resourceName), StandardCharsets.UTF_8)
                     .stream()
                     .map(Splitter.on(' ')::splitToList)
                     .collect(Collectors.toUnmodifiableMap(List::getFirst, words -> words.subList(1, words.size())));

@@ -1,7 +1,6 @@
 package com.sonmar.sql.binder;
 
 import static com.sonmar.common.schema.RelationName.KEY_INDEX_SUFFIX;
-import java.util.stream.Stream;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.google.common.collect.Lists;
@@ -38,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations in one statement. The sources of a stored text come before all other relations. */
@@ -141,8 +141,9 @@ final class NamedRelations {
         List<Column> storedColumns = listStoredColumns(toSystemName(reference)).stream()
                 .flatMap(name -> columns.stream().filter(column -> column.name().equals(name)))
                 .toList();
-        List<Column> orderedColumns =
-                Stream.concat(storedColumns.stream(), columns.stream()).distinct().toList();
+        List<Column> orderedColumns = Stream.concat(storedColumns.stream(), columns.stream())
+                .distinct()
+                .toList();
         recordUse(names -> names.relations()
                 .put(
                         reference,
@@ -178,7 +179,8 @@ final class NamedRelations {
             return EarlierRelease.V0_2;
         }
         if (!releasesByViewId.containsKey(view.id())) {
-            boolean isOlder = countMatchingColumns(view, EarlierRelease.V0_3) > countMatchingColumns(view, EarlierRelease.V0_4);
+            boolean isOlder =
+                    countMatchingColumns(view, EarlierRelease.V0_3) > countMatchingColumns(view, EarlierRelease.V0_4);
             releasesByViewId.put(view.id(), isOlder ? EarlierRelease.V0_3 : EarlierRelease.V0_4);
         }
         return Objects.requireNonNull(releasesByViewId.get(view.id()));
@@ -197,7 +199,8 @@ final class NamedRelations {
             return outputs.size() != view.columns().size()
                     ? -1
                     : IntStream.range(0, outputs.size())
-                            .filter(index -> outputs.get(index).type().kind() == view.columns().get(index).type().kind())
+                            .filter(index -> outputs.get(index).type().kind()
+                                    == view.columns().get(index).type().kind())
                             .count();
         } catch (SonmarException _) {
             return -1;
@@ -552,7 +555,9 @@ final class NamedRelations {
         Map<Long, TableDefinition> outerTablesById = Map.copyOf(storedTablesById);
         try {
             // Release 0.4.0 was the first with policies.
-            return bindWithRelease(() -> EarlierRelease.V0_4, () -> bindStoredText(context, condition.sources(), condition.timeZone(), textUses, true, binding));
+            return bindWithRelease(
+                    () -> EarlierRelease.V0_4,
+                    () -> bindStoredText(context, condition.sources(), condition.timeZone(), textUses, true, binding));
         } finally {
             storedTablesById.putAll(outerTablesById);
             policyTableIds.remove(table.id());

@@ -55,7 +55,8 @@ final class ViewTextRewriter {
                 .forEach((literal, text) -> Optional.ofNullable(
                                 uses.literalOffsets().get(literal))
                         .ifPresent(offset -> editor.replaceString(offset, String.valueOf(literal.object()), text)));
-        boolean expandsStars = style != Style.SUBQUERIES && uses.relations().values().stream().anyMatch(RelationUse::hasNewColumnName);
+        boolean expandsStars =
+                style != Style.SUBQUERIES && uses.relations().values().stream().anyMatch(RelationUse::hasNewColumnName);
         uses.outputs().forEach((item, outputs) -> {
             List<String> oldLabels = Lists.transform(outputs, NameUses.Output::label);
             List<String> labels = newLabels.getOrDefault(item, oldLabels);
