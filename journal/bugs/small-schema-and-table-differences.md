@@ -11,7 +11,7 @@
 | `avg`, `sum` and `percentile_cont` of a `time`, and its comparison with an `interval`, were `42883`. | Only scalar functions used the implicit cast. | Aggregates and comparisons use it. |
 | `DISCARD TEMP` in a transaction was `25001`, and `CREATE TABLE AS EXECUTE` a syntax error. | Neither is implemented. | Both are `0A000`. |
 | A view or default whose `regclass` literal named no relation was accepted, and its dump did not restore. | The literal could have been an index, which the binder did not know. | It resolves the index of a primary key through its table, which becomes a source. Any other name is `42P01`. |
-| `DECLARE` without `WITH HOLD` was `25P01` in a message without `BEGIN`. | It required an explicit block. | It is accepted if a statement follows it or a write precedes it. |
+| `DECLARE` without `WITH HOLD` was `25P01` in a message without `BEGIN`. | It required an explicit block. | It is accepted in a message or pipeline of several statements. |
 
 - **Cost:** A cached plan that names a catalog without its schema checks the search path at each use.
 - **Test:** `AccessControlTest.keepsTemporaryTablesForTheirSession` compares them with PostgreSQL. Also `MaterializedViewTest.statementsAndCatalogsTellItFromAView`, `SchemaEditorTest.refusesToStoreARegclassLiteralThatNamesNoRelation`

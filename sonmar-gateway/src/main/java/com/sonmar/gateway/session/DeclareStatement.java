@@ -24,7 +24,7 @@ record DeclareStatement(GatewaySession session, Command.DeclareCursor command, P
         Transaction transaction = session.getTransaction();
         query.setOutlivesTransaction(command.withHold());
         // The statements of one message or pipeline form an implicit transaction block.
-        if (!command.withHold() && !transaction.mayContinue() && !session.hasWriteGroup()) {
+        if (!command.withHold() && !session.hasSeveralStatements()) {
             transaction.checkInBlock("DECLARE CURSOR");
         }
         transaction.getCursors().openCursor(command.name(), command.withHold(), () -> startQuery(parameters));

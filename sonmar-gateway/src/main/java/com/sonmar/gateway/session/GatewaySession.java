@@ -62,6 +62,7 @@ public final class GatewaySession implements Session {
             new StatementMemory(this::blocksOtherWrites, sql -> getClient().isRead(sql));
     private Runnable connectionRelease = () -> {};
     private boolean isLastCommitDuplicate;
+    private boolean hasSeveralStatements;
     private List<TableDefinition> lastScannedTables = List.of();
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -179,6 +180,12 @@ public final class GatewaySession implements Session {
     @Override
     public void setMoreStatements(boolean hasMoreStatements) {
         transaction.setMoreStatements(hasMoreStatements);
+        hasSeveralStatements |= hasMoreStatements;
+    }
+
+    /** Returns whether the current message or pipeline may have several statements. */
+    boolean hasSeveralStatements() {
+        return hasSeveralStatements;
     }
 
     @Override
@@ -234,6 +241,7 @@ public final class GatewaySession implements Session {
         logEntry = null;
         loadTicket.endQuery();
         transaction.endMessage();
+        hasSeveralStatements = false;
         if (transaction.isInBlock()) {
             transaction.releaseStatementCuts();
         } else {

@@ -135,7 +135,7 @@ final class NamedRelations {
         PlanNode plan = new PlanNode.TableFunction(
                 systemName, List.of(), columns.stream().map(Column::type).toList());
         BoundQuery table = BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
-        if (viewDepth <= newTextDepth) {
+        if (!isTextStored()) {
             return table;
         }
         List<Column> storedColumns = listStoredColumns(toSystemName(reference)).stream()
@@ -361,90 +361,19 @@ final class NamedRelations {
         return !policyTableIds.isEmpty();
     }
 
-    /** Returns the current, qualified name of the relation that a {@code regclass} literal denotes, or else the literal. It is a source like any other. */
+    /** Returns the current, qualified name of the relation that a {@code regclass} literal denotes, or else the literal. */
     Value qualifyLiteral(Value literal) {
-        TableReference reference = literal.object() instanceof Object text
-                ? SqlParser.parseRelationName(text.toString()).orElse(null)
-                : null;
-        if (reference == null) {
-            return literal;
-        }
-        boolean isStored = viewDepth > newTextDepth;
-        if (isSystemTable(reference)) {
-            return viewDepth > 0 ? createNameLiteral(literal, toSystemName(reference)) : literal;
-        }
-        RelationName current;
-        if (findStoredName(reference) instanceof String storedName) {
-            current = tables.splitName(storedName);
-        } else if (findKeyIndex(reference) instanceof RelationName index) {
-            current = index;
-        } else if (isStored && reference.schema() == null) {
-            current = tables.splitName(resolveWithoutSearchPath(reference.name()));
-        } else if (isDefinition && !isStored) {
-            throw SqlState.UNDEFINED_TABLE.toException("relation \"%s\" does not exist", reference.toRelationName());
-        } else {
-            return literal;
-        }
-        Value qualified = createNameLiteral(literal, current);
-        if (uses != null && !isInScope(reference.toRelationName(), current.toStoredName())) {
-            uses.zonedLiterals().put(literal, String.valueOf(qualified.object()));
-        }
-        return qualified;
+        return new RegclassLiterals(this, tables, uses).qualifyLiteral(literal);
     }
 
-    private static Value createNameLiteral(Value literal, RelationName name) {
-        return new Value(
-                literal.type(),
-                ByteString.ofUtf8(
-                        quoteIdentifier(Objects.requireNonNull(name.schema())) + "." + quoteIdentifier(name.name())));
+    /** Returns whether the text that is being bound is stored, so that its sources resolve its names instead of the search path. */
+    boolean isTextStored() {
+        return viewDepth > newTextDepth;
     }
 
-    /** Returns the stored name of the table or view that {@code reference} denotes. An unqualified name of a stored text needs a source. */
-    private @Nullable String findStoredName(TableReference reference) {
-        if (findSource(reference) instanceof Source source) {
-            return tables.findViewById(source.relationId())
-                    .map(View::name)
-                    .orElseGet(() -> getStoredTable(getTable(reference)).name());
-        }
-        if (viewDepth > newTextDepth && reference.schema() == null) {
-            return null;
-        }
-        String storedName = resolveName(reference);
-        return tables.findTable(storedName).isPresent()
-                        || tables.findView(storedName).isPresent()
-                ? storedName
-                : null;
-    }
-
-    /** Returns the current name of the index of a primary key that {@code reference} denotes. Its table is the source. */
-    private @Nullable RelationName findKeyIndex(TableReference reference) {
-        String name = reference.name();
-        if (!name.endsWith(KEY_INDEX_SUFFIX)) {
-            return null;
-        }
-        TableReference tableReference = new TableReference(
-                reference.offset(),
-                reference.schema(),
-                name.substring(0, name.length() - KEY_INDEX_SUFFIX.length()),
-                null);
-        Optional<TableDefinition> table = findSource(tableReference) instanceof Source source
-                ? tables.findTableById(source.relationId())
-                : Optional.ofNullable(findStoredName(tableReference)).flatMap(tables::findTable);
-        return table.filter(TableDefinition::isKeyed)
-                .map(keyed -> tables.splitName(keyed.name()))
-                .map(current -> new RelationName(current.schema(), current.name() + KEY_INDEX_SUFFIX))
-                .orElse(null);
-    }
-
-    /** Resolves a stored literal without a source, as release 0.4.0 wrote it. Its author's search path is unknown, so the name must be unique. */
-    private String resolveWithoutSearchPath(String name) {
-        List<String> storedNames = tables.listStoredNames(name);
-        if (storedNames.size() > 1) {
-            throw SqlState.AMBIGUOUS_ALIAS.toException(
-                    "the regclass literal \"%s\" of a stored view, policy or default matches relations in several schemas; create that definition again",
-                    name);
-        }
-        return storedNames.isEmpty() ? name : storedNames.getFirst();
+    /** Returns whether the text that is being bound is about to be stored. */
+    boolean isNewDefinition() {
+        return isDefinition && !isTextStored();
     }
 
     RelationUse createPolicyTableUse(TableDefinition table, RowPolicy.Condition condition) {
@@ -459,12 +388,12 @@ final class NamedRelations {
         return tables.resolveNewName(RelationName.decode(encodedName));
     }
 
-    private String resolveName(TableReference reference) {
+    String resolveName(TableReference reference) {
         return tables.resolveName(reference.toRelationName());
     }
 
     /** Returns the table or view that a name of a stored text denotes. Releases up to 0.3.0 recorded {@code public.t} as {@code t}. */
-    private @Nullable Source findSource(TableReference reference) {
+    @Nullable Source findSource(TableReference reference) {
         RelationName name = reference.toRelationName();
         Source source = sources.get(name.encode());
         if (source == null && name.isPublicOrUnqualified()) {
@@ -474,7 +403,7 @@ final class NamedRelations {
     }
 
     boolean isSystemTable(TableReference reference) {
-        return viewDepth > newTextDepth
+        return isTextStored()
                 ? findSource(reference) == null
                         && tables.findSystemTable(toSystemName(reference).toString())
                                 .isPresent()
@@ -487,7 +416,7 @@ final class NamedRelations {
     }
 
     /** Returns whether {@code name}, in a new statement of the session, denotes the relation {@code storedName}. */
-    private boolean isInScope(RelationName name, String storedName) {
+    boolean isInScope(RelationName name, String storedName) {
         return !isSystemTableInSearchPath(name) && tables.resolveName(name).equals(storedName);
     }
 
@@ -632,7 +561,7 @@ final class NamedRelations {
         return columns.stream().map(Column::name).toList();
     }
 
-    private static RelationName toSystemName(TableReference reference) {
+    static RelationName toSystemName(TableReference reference) {
         return toSystemName(reference.toRelationName());
     }
 

@@ -58,6 +58,7 @@ class SessionControlTest {
     @Test
     void keepsACursorUntilTheEndOfItsImplicitTransaction() throws SQLException {
         first.execute("DECLARE implicit CURSOR FOR SELECT 7; FETCH implicit");
+        first.execute("SELECT 1; DECLARE implicit CURSOR FOR SELECT 7");
 
         first.assertFails("34000", "FETCH implicit");
     }
