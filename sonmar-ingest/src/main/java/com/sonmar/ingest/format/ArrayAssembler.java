@@ -1,12 +1,12 @@
 package com.sonmar.ingest.format;
 
-import com.sonmar.common.memory.HeapLimit;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.Utf8;
@@ -71,6 +71,10 @@ final class ArrayAssembler {
             }
         }
         Vector elements = builder.build();
-        assembler.getBuilder(column).appendObject(IntStream.range(0, elements.size()).mapToObj(elements::getObject).toList());
+        assembler
+                .getBuilder(column)
+                .appendObject(IntStream.range(0, elements.size())
+                        .mapToObj(elements::getObject)
+                        .toList());
     }
 }

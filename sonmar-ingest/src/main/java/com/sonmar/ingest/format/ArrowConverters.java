@@ -1,18 +1,6 @@
 package com.sonmar.ingest.format;
 
 import com.sonmar.common.batch.VectorBuilder;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntToLongFunction;
-import org.apache.arrow.vector.types.TimeUnit;
-import org.apache.arrow.vector.complex.FixedSizeListVector;
-import org.apache.arrow.vector.complex.LargeListVector;
-import org.apache.arrow.vector.complex.ListVector;
-import org.apache.arrow.vector.IntervalMonthDayNanoVector;
-import org.apache.arrow.vector.DurationVector;
-import org.apache.arrow.vector.TimeNanoVector;
-import org.apache.arrow.vector.TimeMicroVector;
-import org.apache.arrow.vector.TimeMilliVector;
-import org.apache.arrow.vector.TimeSecVector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -26,24 +14,36 @@ import java.time.LocalDate;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DateMilliVector;
 import org.apache.arrow.vector.Decimal256Vector;
 import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.DurationVector;
 import org.apache.arrow.vector.ExtensionTypeVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.FixedSizeBinaryVector;
 import org.apache.arrow.vector.FloatingPointVector;
+import org.apache.arrow.vector.IntervalMonthDayNanoVector;
 import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.TimeMicroVector;
+import org.apache.arrow.vector.TimeMilliVector;
+import org.apache.arrow.vector.TimeNanoVector;
+import org.apache.arrow.vector.TimeSecVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.UInt8Vector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.complex.FixedSizeListVector;
+import org.apache.arrow.vector.complex.LargeListVector;
+import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.util.ReusableByteArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates converters, each of which appends the value at a row of an Arrow vector to the assembler. A value that would
@@ -53,8 +53,14 @@ final class ArrowConverters {
     static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int UUID_BYTES = 16;
-    private static final Set<TypeKind> TEXT_KINDS =
-            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.JSONB, TypeKind.TIME, TypeKind.INTERVAL, TypeKind.ARRAY);
+    private static final Set<TypeKind> TEXT_KINDS = Set.of(
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.UUID,
+            TypeKind.JSONB,
+            TypeKind.TIME,
+            TypeKind.INTERVAL,
+            TypeKind.ARRAY);
     private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
     private static final Set<TypeKind> FLOAT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE);
 
@@ -153,25 +159,54 @@ final class ArrowConverters {
             case TimeStampVector times
             when kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && !hasTimeZone(arrowType)) ->
                 createTimestampConverter(field, times, (ArrowType.Timestamp) arrowType);
-            case TimeSecVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.SECOND);
-            case TimeMilliVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MILLISECOND);
-            case TimeMicroVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MICROSECOND);
-            case TimeNanoVector times when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.NANOSECOND);
+            case TimeSecVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.SECOND);
+            case TimeMilliVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MILLISECOND);
+            case TimeMicroVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MICROSECOND);
+            case TimeNanoVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.NANOSECOND);
             case DurationVector durations
             when kind == TypeKind.INTERVAL ->
-                row -> getBuilder(field).appendObject(new Interval(0, 0, toMicros(DurationVector.get(durations.getDataBuffer(), row), durations.getUnit())));
+                row -> getBuilder(field)
+                        .appendObject(new Interval(
+                                0,
+                                0,
+                                toMicros(DurationVector.get(durations.getDataBuffer(), row), durations.getUnit())));
             case IntervalMonthDayNanoVector intervals
             when kind == TypeKind.INTERVAL ->
-                row -> getBuilder(field).appendObject(new Interval(
-                        IntervalMonthDayNanoVector.getMonths(intervals.getDataBuffer(), row),
-                        IntervalMonthDayNanoVector.getDays(intervals.getDataBuffer(), row),
-                        toMicros(IntervalMonthDayNanoVector.getNanoseconds(intervals.getDataBuffer(), row), TimeUnit.NANOSECOND)));
+                row -> getBuilder(field)
+                        .appendObject(new Interval(
+                                IntervalMonthDayNanoVector.getMonths(intervals.getDataBuffer(), row),
+                                IntervalMonthDayNanoVector.getDays(intervals.getDataBuffer(), row),
+                                toMicros(
+                                        IntervalMonthDayNanoVector.getNanoseconds(intervals.getDataBuffer(), row),
+                                        TimeUnit.NANOSECOND)));
             case ListVector lists
-            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
+            when kind == TypeKind.ARRAY ->
+                createListConverter(
+                        field,
+                        lists.getDataVector(),
+                        lists::getElementStartIndex,
+                        lists::getElementEndIndex,
+                        dictionaries);
             case LargeListVector lists
-            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
+            when kind == TypeKind.ARRAY ->
+                createListConverter(
+                        field,
+                        lists.getDataVector(),
+                        lists::getElementStartIndex,
+                        lists::getElementEndIndex,
+                        dictionaries);
             case FixedSizeListVector lists
-            when kind == TypeKind.ARRAY -> createListConverter(field, lists.getDataVector(), lists::getElementStartIndex, lists::getElementEndIndex, dictionaries);
+            when kind == TypeKind.ARRAY ->
+                createListConverter(
+                        field,
+                        lists.getDataVector(),
+                        lists::getElementStartIndex,
+                        lists::getElementEndIndex,
+                        dictionaries);
             case VariableWidthFieldVector strings
             when isString && (TEXT_KINDS.contains(kind) || type.equals(DataType.NUMERIC)) ->
                 row -> {
@@ -197,14 +232,21 @@ final class ArrowConverters {
             default ->
                 throw SqlState.DATATYPE_MISMATCH.toException(
                         "column \"%s\" has type %s, to which Arrow type %s has no lossless conversion",
-                        assembler.getFieldName(field), elements == null ? type : assembler.getType(field), elements == null ? arrowType : "List<" + arrowType + ">");
+                        assembler.getFieldName(field),
+                        elements == null ? type : assembler.getType(field),
+                        elements == null ? arrowType : "List<" + arrowType + ">");
         };
     }
 
     private IntConsumer createListConverter(
-            int column, FieldVector values, IntToLongFunction getStart, IntToLongFunction getEnd, DictionaryProvider dictionaries) {
+            int column,
+            FieldVector values,
+            IntToLongFunction getStart,
+            IntToLongFunction getEnd,
+            DictionaryProvider dictionaries) {
         ArrayAssembler array = new ArrayAssembler(assembler, column);
-        IntConsumer converter = new ArrowConverters(assembler, timeZone, array).createConverter(column, values, dictionaries);
+        IntConsumer converter =
+                new ArrowConverters(assembler, timeZone, array).createConverter(column, values, dictionaries);
         return row -> {
             long start = getStart.applyAsLong(row);
             long end = getEnd.applyAsLong(row);
@@ -296,8 +338,7 @@ final class ArrowConverters {
             requireExact(toDecimal(value.doubleValue()).compareTo(value) == 0);
             appendDouble(column, value.doubleValue());
         } else if (type.precision() == 0) {
-            getBuilder(column)
-                    .appendObject(value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY));
+            getBuilder(column).appendObject(value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY));
         } else {
             BigDecimal scaled = value.setScale(type.scale(), RoundingMode.UNNECESSARY);
             requireExact(scaled.precision() <= type.precision());

@@ -1,10 +1,5 @@
 package com.sonmar.ingest.format;
 
-import com.sonmar.common.type.Interval;
-import org.apache.arrow.vector.types.TimeUnit;
-import org.apache.arrow.vector.complex.ListVector;
-import org.apache.arrow.vector.DurationVector;
-import org.apache.arrow.vector.TimeMilliVector;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +9,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,16 +23,20 @@ import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.DurationVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.TimeMilliVector;
 import org.apache.arrow.vector.TimeStampNanoTZVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ViewVarCharVector;
+import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.dictionary.Dictionary;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.FieldType;
@@ -131,7 +131,8 @@ class ArrowRowReaderTest {
 
     private FieldVector createLists(long firstElement) {
         ListVector lists = ListVector.empty("v", allocator);
-        BigIntVector elements = lists.<BigIntVector>addOrGetVector(FieldType.nullable(new ArrowType.Int(64, true))).getVector();
+        BigIntVector elements = lists.<BigIntVector>addOrGetVector(FieldType.nullable(new ArrowType.Int(64, true)))
+                .getVector();
         lists.startNewValue(0);
         elements.setSafe(0, firstElement);
         elements.setSafe(2, 1);

@@ -1,6 +1,5 @@
 package com.sonmar.ingest.format;
 
-import java.util.Objects;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,12 +39,15 @@ class JsonLinesReaderTest {
 
     @Test
     void readsAWholeNumberWithAFractionAsAnIntegerElement() throws IOException {
-        TableDefinition table =
-                ReaderFixture.TABLE.withColumns(List.of(new Column(1, "ids", DataType.ofArray(DataType.INTEGER), true)));
+        TableDefinition table = ReaderFixture.TABLE.withColumns(
+                List.of(new Column(1, "ids", DataType.ofArray(DataType.INTEGER), true)));
         byte[] text = "{\"ids\": [1.0, 20.00, 3]}".getBytes(StandardCharsets.UTF_8);
 
         try (RowReader reader = RowReader.open(JSON, new ByteArrayInputStream(text), table, "UTC", _ -> {})) {
-            assertThat(Objects.requireNonNull(reader.readNext()).rows().getColumn(0).getObject(0))
+            assertThat(Objects.requireNonNull(reader.readNext())
+                            .rows()
+                            .getColumn(0)
+                            .getObject(0))
                     .isEqualTo(List.of(1L, 20L, 3L));
         }
     }

@@ -1,8 +1,5 @@
 package com.sonmar.sql.binder;
 
-import static com.sonmar.common.schema.RelationName.KEY_INDEX_SUFFIX;
-import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
-
 import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -13,7 +10,6 @@ import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.RowPolicy;
-import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
@@ -393,7 +389,8 @@ final class NamedRelations {
     }
 
     /** Returns the table or view that a name of a stored text denotes. Releases up to 0.3.0 recorded {@code public.t} as {@code t}. */
-    @Nullable Source findSource(TableReference reference) {
+    @Nullable
+    Source findSource(TableReference reference) {
         RelationName name = reference.toRelationName();
         Source source = sources.get(name.encode());
         if (source == null && name.isPublicOrUnqualified()) {

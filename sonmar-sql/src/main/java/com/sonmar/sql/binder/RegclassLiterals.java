@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uses receives the literals that a rewritten text must qualify
  */
-record RegclassLiterals(NamedRelations relations, TableLookup tables, @Nullable NameUses uses) {
+record RegclassLiterals(
+        NamedRelations relations,
+        TableLookup tables,
+        @Nullable NameUses uses) {
     /** Returns the current, qualified name of the relation that a {@code regclass} literal denotes, or else the literal. It is a source like any other. */
     Value qualifyLiteral(Value literal) {
         TableReference reference = literal.object() instanceof Object text
@@ -33,7 +36,9 @@ record RegclassLiterals(NamedRelations relations, TableLookup tables, @Nullable 
             return literal;
         }
         if (relations.isSystemTable(reference)) {
-            return relations.isInStoredView() ? createNameLiteral(literal, NamedRelations.toSystemName(reference)) : literal;
+            return relations.isInStoredView()
+                    ? createNameLiteral(literal, NamedRelations.toSystemName(reference))
+                    : literal;
         }
         RelationName current;
         if (findStoredName(reference) instanceof String storedName) {
@@ -66,7 +71,9 @@ record RegclassLiterals(NamedRelations relations, TableLookup tables, @Nullable 
         if (relations.findSource(reference) instanceof Source source) {
             return tables.findViewById(source.relationId())
                     .map(View::name)
-                    .orElseGet(() -> relations.getStoredTable(relations.getTable(reference)).name());
+                    .orElseGet(() -> relations
+                            .getStoredTable(relations.getTable(reference))
+                            .name());
         }
         if (relations.isTextStored() && reference.schema() == null) {
             return null;

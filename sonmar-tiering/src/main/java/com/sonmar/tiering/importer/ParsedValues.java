@@ -40,11 +40,14 @@ final class ParsedValues {
             case TIME, INTERVAL -> !NANOSECONDS.matcher(text).find();
             case ARRAY -> {
                 DataType elementType = requireNonNull(value.type().elementType());
-                List<?> texts = (List<?>) requireNonNull(format.parse(DataType.ofArray(DataType.TEXT), text).object());
+                List<?> texts = (List<?>) requireNonNull(
+                        format.parse(DataType.ofArray(DataType.TEXT), text).object());
                 List<?> elements = (List<?>) requireNonNull(value.object());
                 yield IntStream.range(0, texts.size())
                         .allMatch(index -> !(texts.get(index) instanceof ByteString elementText)
-                                || isLossless(elementText.toString().getBytes(StandardCharsets.UTF_8), new Value(elementType, elements.get(index))));
+                                || isLossless(
+                                        elementText.toString().getBytes(StandardCharsets.UTF_8),
+                                        new Value(elementType, elements.get(index))));
             }
             default -> ValueConverter.fitsLength(value.type(), bytes, 0, bytes.length);
         };

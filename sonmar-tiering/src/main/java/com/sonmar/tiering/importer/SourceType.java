@@ -112,8 +112,12 @@ record SourceType(Kind kind, int scale) {
             case DECIMAL -> new SourceType(Kind.DECIMAL, type.getDECIMAL().getScale());
             case INTEGER -> new SourceType(type.getINTEGER().isIsSigned() ? Kind.DECIMAL : unsignedKind);
             case DATE -> new SourceType(Kind.DATE);
-            case TIME -> new SourceType(Kind.TIME, getScale(requireNonNull(type.getTIME().getUnit())));
-            case TIMESTAMP -> new SourceType(Kind.TIMESTAMP, getScale(requireNonNull(type.getTIMESTAMP().getUnit())));
+            case TIME ->
+                new SourceType(Kind.TIME, getScale(requireNonNull(type.getTIME().getUnit())));
+            case TIMESTAMP ->
+                new SourceType(
+                        Kind.TIMESTAMP,
+                        getScale(requireNonNull(type.getTIMESTAMP().getUnit())));
             case UUID -> new SourceType(Kind.UUID);
             case UNKNOWN -> new SourceType(Kind.NULL);
             default -> new SourceType(Kind.UNSUPPORTED);
@@ -160,7 +164,8 @@ record SourceType(Kind kind, int scale) {
     /** Returns a value's text, for an error message. */
     String formatValue(Vector vector, int row) {
         if (kind == Kind.TIMESTAMP || kind == Kind.TIME) {
-            return readNumber(vector, row).toPlainString() + " seconds since " + (kind == Kind.TIME ? "midnight" : "1970");
+            return readNumber(vector, row).toPlainString() + " seconds since "
+                    + (kind == Kind.TIME ? "midnight" : "1970");
         }
         return isNumber() && !(vector instanceof DoubleVector)
                 ? readNumber(vector, row).toPlainString()

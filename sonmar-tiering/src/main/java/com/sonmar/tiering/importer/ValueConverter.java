@@ -1,7 +1,5 @@
 package com.sonmar.tiering.importer;
 
-import com.sonmar.common.type.Value;
-import java.util.Arrays;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
@@ -12,6 +10,7 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.Utf8;
 import com.sonmar.functions.time.Dates;
@@ -19,6 +18,7 @@ import com.sonmar.tiering.importer.SourceType.Kind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -59,7 +59,8 @@ interface ValueConverter {
             case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source, toGregorian);
             case TIME ->
                 kind == Kind.TIME
-                        ? createRescaler(source.scale(), MICROS_SCALE, 0, Dates.MICROS_PER_DAY, LongUnaryOperator.identity())
+                        ? createRescaler(
+                                source.scale(), MICROS_SCALE, 0, Dates.MICROS_PER_DAY, LongUnaryOperator.identity())
                         : null;
             case INTERVAL, ARRAY -> kind == Kind.STRING ? createCheckedParser(target) : null;
             default -> null;

@@ -242,7 +242,11 @@ class ImporterTest {
                 Arguments.of("int64 v (TIME(NANOS,false))", 1L, DataType.TIME, "0.000000001 seconds since midnight"),
                 Arguments.of("int32 v (TIME(MILLIS,false))", -1, DataType.TIME, "-0.001 seconds since midnight"),
                 Arguments.of("binary v (STRING)", "1.55", DataType.ofNumeric(12, 1), "value \"1.55\""),
-                Arguments.of("binary v (STRING)", "{1,1.55}", DataType.ofArray(DataType.ofNumeric(12, 1)), "value \"{1,1.55}\""),
+                Arguments.of(
+                        "binary v (STRING)",
+                        "{1,1.55}",
+                        DataType.ofArray(DataType.ofNumeric(12, 1)),
+                        "value \"{1,1.55}\""),
                 Arguments.of("binary v (STRING)", "00:00:00.0000001", DataType.INTERVAL, "value \"00:00:00.0000001\""),
                 Arguments.of(
                         "int64 v (TIMESTAMP(NANOS,true))",
