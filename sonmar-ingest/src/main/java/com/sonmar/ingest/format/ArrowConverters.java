@@ -152,37 +152,6 @@ final class ArrowConverters {
             when isNumber -> row -> appendDecimal(field, toDecimal(floats.getValueAsDouble(row)));
             case DecimalVector decimals when isNumber -> createDecimalConverter(field, decimals);
             case Decimal256Vector decimals when isNumber -> row -> appendDecimal(field, decimals.getObject(row));
-            case DateDayVector days when kind == TypeKind.DATE -> row -> appendLong(field, checkDay(days.get(row)));
-            case DateMilliVector millis
-            when kind == TypeKind.DATE ->
-                row -> appendLong(field, checkDay(divideExactly(millis.get(row), Interval.MICROS_PER_DAY / 1000)));
-            case TimeStampVector times
-            when kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && !hasTimeZone(arrowType)) ->
-                createTimestampConverter(field, times, (ArrowType.Timestamp) arrowType);
-            case TimeSecVector times
-            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.SECOND);
-            case TimeMilliVector times
-            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MILLISECOND);
-            case TimeMicroVector times
-            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MICROSECOND);
-            case TimeNanoVector times
-            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.NANOSECOND);
-            case DurationVector durations
-            when kind == TypeKind.INTERVAL ->
-                row -> getBuilder(field)
-                        .appendObject(new Interval(
-                                0,
-                                0,
-                                toMicros(DurationVector.get(durations.getDataBuffer(), row), durations.getUnit())));
-            case IntervalMonthDayNanoVector intervals
-            when kind == TypeKind.INTERVAL ->
-                row -> getBuilder(field)
-                        .appendObject(new Interval(
-                                IntervalMonthDayNanoVector.getMonths(intervals.getDataBuffer(), row),
-                                IntervalMonthDayNanoVector.getDays(intervals.getDataBuffer(), row),
-                                toMicros(
-                                        IntervalMonthDayNanoVector.getNanoseconds(intervals.getDataBuffer(), row),
-                                        TimeUnit.NANOSECOND)));
             case ListVector lists
             when kind == TypeKind.ARRAY ->
                 createListConverter(
@@ -229,6 +198,46 @@ final class ArrowConverters {
                     binaries.read(row, valueBytes);
                     appendValueBytes(field, binaries.getByteWidth());
                 };
+            default -> createTemporalConverter(field, vector, type);
+        };
+    }
+
+    /** Throws SQLSTATE 42804 unless {@code vector} has dates, times or durations of {@code type}. */
+    private IntConsumer createTemporalConverter(int field, FieldVector vector, DataType type) {
+        TypeKind kind = type.kind();
+        ArrowType arrowType = vector.getField().getType();
+        return switch (vector) {
+            case DateDayVector days when kind == TypeKind.DATE -> row -> appendLong(field, checkDay(days.get(row)));
+            case DateMilliVector millis
+            when kind == TypeKind.DATE ->
+                row -> appendLong(field, checkDay(divideExactly(millis.get(row), Interval.MICROS_PER_DAY / 1000)));
+            case TimeStampVector times
+            when kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && !hasTimeZone(arrowType)) ->
+                createTimestampConverter(field, times, (ArrowType.Timestamp) arrowType);
+            case TimeSecVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.SECOND);
+            case TimeMilliVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MILLISECOND);
+            case TimeMicroVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.MICROSECOND);
+            case TimeNanoVector times
+            when kind == TypeKind.TIME -> row -> appendTime(field, times.get(row), TimeUnit.NANOSECOND);
+            case DurationVector durations
+            when kind == TypeKind.INTERVAL ->
+                row -> getBuilder(field)
+                        .appendObject(new Interval(
+                                0,
+                                0,
+                                toMicros(DurationVector.get(durations.getDataBuffer(), row), durations.getUnit())));
+            case IntervalMonthDayNanoVector intervals
+            when kind == TypeKind.INTERVAL ->
+                row -> getBuilder(field)
+                        .appendObject(new Interval(
+                                IntervalMonthDayNanoVector.getMonths(intervals.getDataBuffer(), row),
+                                IntervalMonthDayNanoVector.getDays(intervals.getDataBuffer(), row),
+                                toMicros(
+                                        IntervalMonthDayNanoVector.getNanoseconds(intervals.getDataBuffer(), row),
+                                        TimeUnit.NANOSECOND)));
             default ->
                 throw SqlState.DATATYPE_MISMATCH.toException(
                         "column \"%s\" has type %s, to which Arrow type %s has no lossless conversion",
