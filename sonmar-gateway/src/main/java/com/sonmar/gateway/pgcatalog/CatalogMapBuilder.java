@@ -121,7 +121,8 @@ final class CatalogMapBuilder {
     }
 
     private boolean isVisible(CatalogRelation relation) {
-        if (snapshot.systemTables().findTable("pg_catalog." + relation.name()).isPresent() && !snapshot.createLookup().hidesCatalogTable(relation.name())) {
+        if (snapshot.systemTables().findTable("pg_catalog." + relation.name()).isPresent()
+                && !snapshot.createLookup().hidesCatalogTable(relation.name())) {
             return relation.schema().equals("pg_catalog");
         }
         return relation.access().relationId() > 0

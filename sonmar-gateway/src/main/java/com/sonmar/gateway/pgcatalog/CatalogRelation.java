@@ -1,6 +1,5 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.common.schema.RelationName;
 import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
 
 import com.google.common.base.Splitter;
@@ -8,6 +7,7 @@ import com.sonmar.common.schema.CatalogObject.RelationAccess;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.gateway.system.SystemTable;

@@ -1,9 +1,9 @@
 package com.sonmar.gateway.pgcatalog;
 
-import com.sonmar.common.schema.CatalogObject.Source;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.sql.binder.ViewDefinition;
 import java.util.stream.Stream;
 
@@ -43,7 +43,10 @@ final class DependencyRows {
                         .map(relation -> createMembership(ObjectIds.PG_CLASS, relation.oid())),
                 streamStoredViews(snapshot).map(view -> createRuleDependency(view, view.oid(), "i")),
                 streamStoredViews(snapshot)
-                        .flatMap(view -> Source.listRelationIds(requireNonNull(view.view()).sources()).stream().map(ObjectIds::forRelation)
+                        .flatMap(view -> Source.listRelationIds(
+                                        requireNonNull(view.view()).sources())
+                                .stream()
+                                .map(ObjectIds::forRelation)
                                 .sorted()
                                 .map(sourceOid -> createRuleDependency(view, sourceOid, "n"))),
                 streamStoredViews(snapshot).flatMap(view -> listKeyDependencies(snapshot, view)),
@@ -51,7 +54,9 @@ final class DependencyRows {
     }
 
     private static Stream<CatalogRow> listDefaultDependencies(CatalogSnapshot.CatalogDefault entry) {
-        return Source.listRelationIds(entry.value().sources()).stream().map(ObjectIds::forRelation).filter(sourceOid -> sourceOid != entry.table().oid())
+        return Source.listRelationIds(entry.value().sources()).stream()
+                .map(ObjectIds::forRelation)
+                .filter(sourceOid -> sourceOid != entry.table().oid())
                 .sorted()
                 .map(sourceOid ->
                         createDependency(ObjectIds.PG_ATTRDEF, entry.oid(), ObjectIds.PG_CLASS, sourceOid, "n"));

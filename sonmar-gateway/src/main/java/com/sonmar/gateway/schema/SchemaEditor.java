@@ -65,7 +65,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             case SchemaCommand.CreateIndex index -> {
                 NamedRelation table = getRelation(index.table(), null);
                 if (table.kind() == RelationKind.VIEW) {
-                    throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a table or materialized view", table.name());
+                    throw SqlState.WRONG_OBJECT_TYPE.toException(
+                            "\"%s\" is not a table or materialized view", table.name());
                 }
                 index.columnNames()
                         .forEach(name -> TableAlterations.getColumnIndex(table.name(), table.columns(), name));

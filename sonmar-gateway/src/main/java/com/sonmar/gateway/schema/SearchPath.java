@@ -1,6 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import com.sonmar.common.error.SqlState;
@@ -12,6 +11,7 @@ import com.sonmar.metadata.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The schemas in which a session looks for an unqualified name, in order. Some may not exist.

@@ -1,9 +1,9 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.DeclaredSummary;
 import com.sonmar.common.schema.ScanBounds;

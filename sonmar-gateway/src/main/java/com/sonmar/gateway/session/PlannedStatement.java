@@ -1,11 +1,11 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.schema.TableDefinition;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.metrics.RefreshStage;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;

@@ -1,7 +1,5 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.common.schema.ColumnDefault;
-import com.sonmar.sql.Defaults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.CatalogObject.Source;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ColumnDefault;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.Privilege;
@@ -20,6 +19,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.sql.Defaults;
 import com.sonmar.sql.Policies;
 import com.sonmar.sql.Views;
 import com.sonmar.sql.binder.StatementBinder;

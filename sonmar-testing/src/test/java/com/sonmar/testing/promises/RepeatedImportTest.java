@@ -1,8 +1,5 @@
 package com.sonmar.testing.promises;
 
-import org.postgresql.PGConnection;
-import java.io.OutputStream;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.archive.parquet.ParquetFileWriter;
@@ -12,8 +9,10 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** Imports of files that were imported before, on a cluster whose bucket is not the default. */
 class RepeatedImportTest {

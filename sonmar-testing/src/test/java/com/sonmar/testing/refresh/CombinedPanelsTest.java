@@ -32,7 +32,8 @@ class CombinedPanelsTest {
     private static final String WINDOW = "t > now() - interval '1 day' AND quantity <> -$id";
 
     private static final String JOIN =
-            "(SELECT t, category AS store, customer, quantity FROM events JOIN products USING (product) WHERE " + WINDOW;
+            "(SELECT t, category AS store, customer, quantity FROM events JOIN products USING (product) WHERE "
+                    + WINDOW;
     private static final String SEMI_JOIN =
             "events WHERE " + WINDOW + " AND customer IN (SELECT customer FROM orders WHERE ";
     private static final String IS_DUE = "due < now() AND quantity <> -$id";
@@ -78,7 +79,8 @@ class CombinedPanelsTest {
                 checker.execute("INSERT INTO events VALUES (now(), 1, 1, 1, 1)");
                 checker.execute("UPDATE orders SET quantity = quantity + 1 WHERE id = 1");
                 checker.execute("UPDATE products SET category = category + 1, cost = cost + 1 WHERE product = 1");
-                for (Panel panel : panels.stream().filter(pendingPanels::contains).toList()) {
+                for (Panel panel :
+                        panels.stream().filter(pendingPanels::contains).toList()) {
                     String plan = checker.explainRefresh(panel.sql());
                     boolean isRefreshed = plan.contains("a view was refreshed")
                             && !RECOMPUTED_STAGE.matcher(plan).find();
@@ -119,7 +121,6 @@ class CombinedPanelsTest {
         return panels;
     }
 
-
     private static void createTables(TestCluster cluster) throws SQLException {
         String time = "now() - n % 600 * interval '100 ms'";
         String dueTime = "date_trunc('second', now()) + (n % 600 - 300) * interval '1 s'";
@@ -127,8 +128,10 @@ class CombinedPanelsTest {
                 "CREATE TABLE events (t timestamptz NOT NULL, store int, product int, customer int, quantity int) WITH (time_column = 't', buckets = 16)",
                 "CREATE TABLE orders (id bigint PRIMARY KEY, t timestamptz NOT NULL, store int, customer int, quantity int, due timestamptz) WITH (time_column = 't', buckets = 16)",
                 "CREATE TABLE products (product int PRIMARY KEY, category int, cost numeric(8,2), expires timestamptz) WITH (buckets = 16)",
-                "INSERT INTO events SELECT " + time + ", n % 17, n % 25000, n % 900, n % 5 FROM generate_series(1, 40000) n",
-                "INSERT INTO orders SELECT n, " + time + ", n % 17, n % 900, n % 5, " + dueTime + " FROM generate_series(1, 30000) n",
+                "INSERT INTO events SELECT " + time
+                        + ", n % 17, n % 25000, n % 900, n % 5 FROM generate_series(1, 40000) n",
+                "INSERT INTO orders SELECT n, " + time + ", n % 17, n % 900, n % 5, " + dueTime
+                        + " FROM generate_series(1, 30000) n",
                 "INSERT INTO products SELECT n, n % 5, n % 100, " + dueTime + " FROM generate_series(0, 24999) n",
                 "CALL sonmar.tier('events')",
                 "CALL sonmar.tier('orders')",
