@@ -10,3 +10,4 @@
 - **Cost:** The names of a system table's columns in the catalog entry of each view that reads it. Two more bindings when a plan expands an earlier view of one of three system tables.
 - **Limit:** A subquery of 0.3.0 that reads one of the two tables, and names an outer column `state`, `checked` or `groups_received` without a qualifier, is valid in both releases. Unless a column's type differs, nothing that is stored tells them apart, and it keeps the meaning that it had in 0.4.0.
 - **Test:** `StoredViewTest.keepsItsColumnsWhenALaterReleaseExtendsASystemTable`, `viewsWithoutSystemSourcesHaveTheColumnsOfTheirRelease`, `keepsItsTableWhenALaterReleaseAddsACatalogOfThatName` and `subqueryOfAnEarlierReleaseKeepsItsOuterColumn`.
+  `subqueryOfAnEarlierReleaseKeepsAnOuterColumnOfTheSameType` shows the limit, and is expected to fail.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Views that an earlier release stored. */
 class StoredViewTest {
@@ -102,6 +103,18 @@ class StoredViewTest {
         database.putView(view);
 
         assertThat(Views.deriveColumns(view, database)).isEqualTo(columns);
+    }
+
+    /** Release 0.4.0 stores the same view for this text, in which the name denotes the system table's column. */
+    @Test
+    @ExpectedToFail(value = "nothing that is stored tells the releases apart", withExceptions = AssertionError.class)
+    void subqueryOfAnEarlierReleaseKeepsAnOuterColumnOfTheSameType() {
+        TestDatabase database = new TestDatabase(new Planner());
+        database.putSystemTable("sonmar.kafka_tasks", createColumns("topic", "state"));
+        String query = "SELECT (SELECT state FROM sonmar.kafka_tasks LIMIT 1) FROM (SELECT text 'on' AS state) flags";
+        View view = new View(1000, "states", query, createColumns("state"), Map.of(), "UTC", null);
+
+        assertThat(ViewDefinition.formatQuery(view, database)).contains("(topic, unused_");
     }
 
     /** Checks the view and the text that a dump has for it. */

@@ -60,9 +60,10 @@ public final class IntervalParser {
     private Interval parseText() {
         checkSyntax(text.length() <= MAX_LENGTH);
         String input = text.strip().toLowerCase(Locale.ROOT);
-        int sign = input.endsWith(" ago") ? -1 : 1;
-        if (input.startsWith("p")) {
-            readIsoTokens(input);
+        // Unlike in PostgreSQL, a sign may precede the designators, as Polars and XML Schema write a negative duration.
+        int sign = input.endsWith(" ago") || input.startsWith("-p") ? -1 : 1;
+        if (input.startsWith("p") || input.startsWith("-p")) {
+            readIsoTokens(input.substring(input.indexOf('p')));
         } else {
             readTokens(input.substring(input.startsWith("@") ? 1 : 0, input.length() - (sign < 0 ? 4 : 0)));
         }

@@ -25,6 +25,7 @@ import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
+import com.sonmar.sql.syntax.StatementNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -86,9 +87,13 @@ final class WriteStatements {
                 checkSource(query, "CREATE TABLE AS");
                 PlanNode rows = bindPlan(query, values);
                 TableDefinition table = new SchemaStatements(session).createTable(create);
-                yield table == null
-                        ? addSkippedLoad(create.table().name(), statement, clientValues)
-                        : addCommand("SELECT ", new WriteCommand.Insert(table, rows, null), statement, clientValues);
+                if (table == null) {
+                    yield addSkippedLoad(create.table().name(), statement, clientValues);
+                }
+                WriteCommand load = new WriteCommand.Insert(table, rows, null);
+                yield statement.syntax() instanceof StatementNode.CreateTableAsNode node && !node.withData()
+                        ? addCommand(_ -> "CREATE TABLE AS", load, statement, clientValues)
+                        : addCommand("SELECT ", load, statement, clientValues);
             }
             default ->
                 throw new IllegalArgumentException(

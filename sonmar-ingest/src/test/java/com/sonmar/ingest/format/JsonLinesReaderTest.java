@@ -9,6 +9,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,17 +39,16 @@ class JsonLinesReaderTest {
     }
 
     @Test
-    void readsAWholeNumberWithAFractionAsAnIntegerElement() throws IOException {
-        TableDefinition table = ReaderFixture.TABLE.withColumns(
-                List.of(new Column(1, "ids", DataType.ofArray(DataType.INTEGER), true)));
-        byte[] text = "{\"ids\": [1.0, 20.00, 3]}".getBytes(StandardCharsets.UTF_8);
+    void readsTheSpellingsOfPandasAndPolars() throws IOException {
+        TableDefinition table = ReaderFixture.TABLE.withColumns(List.of(
+                new Column(1, "ids", DataType.ofArray(DataType.INTEGER), true),
+                new Column(2, "delay", DataType.INTERVAL, true)));
+        byte[] text = "{\"ids\": [1.0, 20.00, 3], \"delay\": \"-PT3600S\"}".getBytes(StandardCharsets.UTF_8);
 
         try (RowReader reader = RowReader.open(JSON, new ByteArrayInputStream(text), table, "UTC", _ -> {})) {
-            assertThat(Objects.requireNonNull(reader.readNext())
-                            .rows()
-                            .getColumn(0)
-                            .getObject(0))
-                    .isEqualTo(List.of(1L, 20L, 3L));
+            assertThat(Objects.requireNonNull(reader.readNext()).rows().columns())
+                    .map(column -> column.getObject(0))
+                    .containsExactly(List.of(1L, 20L, 3L), new Interval(0, 0, -3_600_000_000L));
         }
     }
 

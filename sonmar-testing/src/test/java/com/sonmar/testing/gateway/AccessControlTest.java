@@ -128,9 +128,6 @@ class AccessControlTest {
             try (SqlClient other = openClient("sonmar")) {
                 other.execute("CREATE TEMP TABLE own AS SELECT 1 AS one");
                 other.assertFails("0A000", "CREATE VIEW permanent AS TABLE own");
-                other.assertFails("0A000", "BEGIN; DISCARD TEMP");
-                other.execute("ROLLBACK");
-                other.assertFails("0A000", "PREPARE one AS SELECT 1; CREATE TEMP TABLE copied AS EXECUTE one");
                 other.assertFails("0A000", "CREATE KAFKA SOURCE feed INTO own WITH (topic = 'own')");
                 admin.assertFails(
                         "0A000", "TABLE " + other.queryValue("SELECT pg_my_temp_schema()::regnamespace") + ".own");

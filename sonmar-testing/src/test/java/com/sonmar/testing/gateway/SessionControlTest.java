@@ -64,6 +64,14 @@ class SessionControlTest {
     }
 
     @Test
+    void refusesTwoUsesOfTemporaryTablesAsUnsupported() throws SQLException {
+        first.execute("CREATE TEMP TABLE own (id integer); PREPARE one AS SELECT 1");
+
+        first.assertFails("0A000", "CREATE TEMP TABLE copied AS EXECUTE one");
+        first.assertFails("0A000", "BEGIN; DISCARD TEMP");
+    }
+
+    @Test
     void keepsCutAndPositionOfCursors() throws SQLException {
         first.execute(
                 "CREATE TABLE numbers (id integer PRIMARY KEY); INSERT INTO numbers SELECT generate_series(1, 20000)");

@@ -280,6 +280,14 @@ class WriteGroupTest {
         assertThat(cluster.queryRows("TABLE prices")).hasSize(1);
     }
 
+    @Test
+    void createTableAsWithNoDataReportsNoRowCount() throws Exception {
+        client.sendBytes(createMessage('Q', "CREATE TEMP TABLE no_prices AS TABLE prices WITH NO DATA"));
+
+        assertThat(readText('C')).isEqualTo("CREATE TABLE AS\0");
+        client.readUntil('Z');
+    }
+
     private void assertOutcome(boolean isCommitted) throws IOException, SQLException {
         if (!isCommitted) {
             assertThat(readText('E')).contains("23502");
