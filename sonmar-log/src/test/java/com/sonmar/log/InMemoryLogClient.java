@@ -42,6 +42,7 @@ public final class InMemoryLogClient implements LogClient {
     private final Map<String, RequestRegistration> legacyRegistrations = new HashMap<>();
     private Barrier lastBarrier = new Barrier(0, Barrier.NO_COMMIT_ID, new byte[0]);
     private long latestClientMicros;
+    private long readEntryCount;
     private CompletableFuture<Void> nextCommit = new CompletableFuture<>();
 
     public InMemoryLogClient(int shardCount) {
@@ -175,6 +176,10 @@ public final class InMemoryLogClient implements LogClient {
                 .collect(Collectors.toMap(key -> key, outcomesByKey::get)));
     }
 
+    public synchronized long getReadEntryCount() {
+        return readEntryCount;
+    }
+
     public synchronized void setLatestClientMicros(long timeMicros) {
         latestClientMicros = timeMicros;
     }
@@ -233,6 +238,7 @@ public final class InMemoryLogClient implements LogClient {
             DataEntry entry = shard.entries.get((int) position++);
             if (request.tableId() == null || request.tableId() == entry.tableId()) {
                 entries.add(entry);
+                readEntryCount++;
                 byteCount += entry.payload().length;
             }
         }

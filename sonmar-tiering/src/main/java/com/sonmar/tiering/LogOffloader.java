@@ -37,6 +37,7 @@ final class LogOffloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogOffloader.class);
     static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
+    private static final int COMPARED_END_ENTRY_COUNT = 16;
 
     /** A segment is in memory three times while it is encoded. */
     private static final long SEGMENT_BYTES =
@@ -119,7 +120,7 @@ final class LogOffloader {
         }
     }
 
-    /** Compares the segments that overlap {@code range} with the log, which is trimmed on their word. */
+    /** Compares both ends of the segments that overlap {@code range} with the log, which is trimmed on their word. */
     private void repairSegments(SegmentRange range, LogRetention retention) {
 
         List<SegmentRange> segments = listSegments(range);
@@ -154,6 +155,10 @@ final class LogOffloader {
         return !wrongSegments.isEmpty();
     }
 
+    /**
+     * An index has a checksum, so only another log can have written a wrong one, and two logs that differ do so up to their ends.
+     * Comparing every entry would keep a restarted node from trimming for minutes.
+     */
     private boolean matchesLog(SegmentRange segment, long fromPosition) {
         if (matchingSegments.contains(segment)) {
             return true;
@@ -176,8 +181,9 @@ final class LogOffloader {
                 }
             } else if (!store.isIndexed(segment, result.entries())) {
                 return false;
+            } else {
+                position = Math.max(result.nextPosition(), segment.end() - COMPARED_END_ENTRY_COUNT);
             }
-            position = result.nextPosition();
         }
         matchingSegments.add(segment);
         return true;

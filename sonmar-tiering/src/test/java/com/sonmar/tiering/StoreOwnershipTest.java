@@ -121,6 +121,21 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void restartedNodeDoesNotReadTheOffloadedLogAgain() {
+        for (int index = 0; index < 400; index++) {
+            log.commitParts(Long.MAX_VALUE, new LogPart(0, tableId, 1, new byte[32 << 10]));
+        }
+        startTieringNode(Map.of());
+        maintenance.backUpCluster();
+        cluster.stopNode("tiering");
+        long readCount = log.getReadEntryCount();
+
+        offloadEntries(ENTRY_COUNT + 400);
+
+        assertThat(log.getReadEntryCount() - readCount).isBetween(1L, 200L);
+    }
+
+    @Test
     void backupReplacesDeletedObjects() {
         startTieringNode(Map.of());
         maintenance.backUpCluster();
