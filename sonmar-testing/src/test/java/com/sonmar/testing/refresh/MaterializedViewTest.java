@@ -320,11 +320,13 @@ class MaterializedViewTest {
         checkView();
     }
 
-    @Test
-    void lostCellFilesCostOnlyTime() throws Exception {
+    @ParameterizedTest(name = "keyed: {0}")
+    @ValueSource(booleans = {false, true})
+    void lostCellFilesCostOnlyTime(boolean isKeyed) throws Exception {
+        cluster.execute("DROP TABLE events", FactRow.writeCreateTable("events", isKeyed));
         cluster.execute(writeInsert(0, 5000), "CALL sonmar.tier('events')");
         Set<Path> dataFiles = listParquetFiles();
-        cluster.execute(CREATE_DAILY);
+        cluster.execute(isKeyed ? CREATE_DAILY.replace("max(quantity)", "stddev(amount)") : CREATE_DAILY);
         waitForBackfill();
         Set<Path> cellFiles = Sets.difference(listParquetFiles(), dataFiles);
         assertThat(cellFiles).isNotEmpty();
