@@ -47,7 +47,7 @@ gateways for the version was not built, since they may be unreachable too.
 - `ChaosTest` fails on 2 cores before its first fault: reads time out under its load, also with `-XX:TieredStopAtLevel=1`.
 - `Thread.yield` is not fair among virtual threads on JDK 25.0.3. With 2 carriers and 4 threads that yielded every 5 ms, 22 of 24
   new threads had not run after 700 ms; with `parkNanos(1)` instead, 12 of 24. Long computations on virtual threads can therefore
-  stall a node whose carriers they all occupy.
+  stall a node whose carriers they all occupy. [Since solved](bugs/yielding-computations-stall-gateway.md).
 
 ## A marker that nothing reads
 

@@ -1,5 +1,6 @@
 package com.sonmar.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.concurrent.Futures;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds carriers while long computations occupy all of them. Virtual threads are not preempted, so the node would otherwise stop
- * answering until one of the computations blocks or ends.
+ * answering until one of the computations blocks or ends. {@link Thread#yield} does not prevent that: the scheduler has several
+ * queues, a carrier stays with one until it is empty, and a thread that yields returns to its carrier's queue.
  */
 final class CarrierWatchdog {
     private static final long CHECK_INTERVAL_MILLIS = 25;
@@ -44,7 +46,7 @@ final class CarrierWatchdog {
             if (stalledCheckCount >= STALLED_CHECK_COUNT && parallelism < MAX_PARALLELISM) {
                 scheduler.setParallelism(Math.min(MAX_PARALLELISM, parallelism + minParallelism));
                 // The pool starts carriers only when a task is submitted.
-                probe = Thread.startVirtualThread(() -> {});
+                startProbe();
             } else if (++checkCount % CHECKS_PER_REMOVAL == 0 && parallelism > minParallelism) {
                 scheduler.setParallelism(parallelism - 1);
             }
@@ -58,8 +60,15 @@ final class CarrierWatchdog {
         boolean hasProgress = !isProbeQueued || queuedCount < lastQueuedCount;
         lastQueuedCount = queuedCount;
         if (queuedCount > 0 && !isProbeQueued) {
-            probe = Thread.startVirtualThread(() -> {});
+            startProbe();
         }
         return hasProgress;
+    }
+
+    /** The submitting thread determines a task's queue, so each probe has a new one. */
+    private void startProbe() {
+        Thread newProbe = Thread.ofVirtual().unstarted(() -> {});
+        Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().daemon().start(newProbe::start));
+        probe = newProbe;
     }
 }
