@@ -12,6 +12,7 @@ import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.log.CommitCondition;
+import com.sonmar.log.TableKeys;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -116,9 +118,16 @@ public final class BufferedChanges implements TableChanges {
     }
 
     @Override
-    public boolean dependsOnStoredRows() {
+    public Optional<TableKeys> findReadMarker() {
+        return findReadingWrite().map(_ -> LaterWrites.createReadMarker(getTableId()));
+    }
+
+    /** A statement that has changed no row counts too, since the rows that it read decided that. */
+    private Optional<ConditionalWrite> findReadingWrite() {
         return rows.getConditionalWrites().values().stream()
-                .anyMatch(write -> write.statement().dependsOnStoredRows());
+                .filter(write -> write.statement().dependsOnStoredRows()
+                        && !pendingTables.emptiedIds().contains(getTableId()))
+                .findFirst();
     }
 
     /** Returns whether a part that was planned for {@code table} has a row that is not NULL at the index {@code column}. */
@@ -147,6 +156,8 @@ public final class BufferedChanges implements TableChanges {
         }
         if (!dependentParts.isEmpty()) {
             DefinitionCheck.checkNotTruncated(catalog, dependentParts.getFirst().table());
+        } else if (!parts.isEmpty() && !pendingTables.contains(getTableId())) {
+            findReadingWrite().ifPresent(write -> DefinitionCheck.checkNotTruncated(catalog, write.getTable()));
         }
     }
 

@@ -11,11 +11,13 @@ import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.log.CommitCondition;
+import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -153,8 +155,11 @@ public final class StatementCombiner {
         }
 
         @Override
-        public boolean dependsOnStoredRows() {
-            return members.stream().anyMatch(member -> member.write.statement().dependsOnStoredRows());
+        public Optional<TableKeys> findReadMarker() {
+            return TableChanges.super
+                    .findReadMarker()
+                    .filter(_ -> members.stream()
+                            .anyMatch(member -> member.write.statement().dependsOnStoredRows()));
         }
 
         @Override

@@ -3,8 +3,10 @@ package com.sonmar.ingest.mutation;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.log.CommitCondition;
+import com.sonmar.log.TableKeys;
 import com.sonmar.metadata.Catalog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one commit writes to one table. */
@@ -16,9 +18,10 @@ public interface TableChanges {
     @Nullable
     CommitCondition createCondition();
 
-    /** Returns false if the parts would be the same for any stored rows, whatever their condition is. */
-    default boolean dependsOnStoredRows() {
-        return true;
+    /** Returns the {@linkplain LaterWrites#createReadMarker marker} that the commit writes if it depends on the table's stored rows. */
+    default Optional<TableKeys> findReadMarker() {
+        return Optional.ofNullable(createCondition())
+                .map(condition -> LaterWrites.createReadMarker(condition.keys().tableId()));
     }
 
     /** Throws if another session's DDL up to {@code catalog} has invalidated the parts. */

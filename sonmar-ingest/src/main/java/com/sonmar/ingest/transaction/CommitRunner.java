@@ -11,7 +11,6 @@ import com.sonmar.ingest.append.GroupCommitter;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartRetainer;
 import com.sonmar.ingest.append.PartStager;
-import com.sonmar.ingest.mutation.LaterWrites;
 import com.sonmar.ingest.mutation.TableChanges;
 import com.sonmar.log.Barrier;
 import com.sonmar.log.CommitCondition;
@@ -218,6 +217,9 @@ final class CommitRunner {
                 && terms.conditionSource == null
                 && terms.writtenKeys.isEmpty()
                 && listReadKeys().isEmpty()
+                && (parts.isEmpty()
+                        || tables.stream()
+                                .allMatch(table -> table.findReadMarker().isEmpty()))
                 && GroupCommitter.acceptsParts(parts)) {
             return context.groupCommitter().commitParts(contentVersion, parts, createOutcomes.apply(contentVersion));
         }
@@ -263,11 +265,8 @@ final class CommitRunner {
         for (TableChanges table : tables) {
             if (table.createCondition() instanceof CommitCondition condition) {
                 request.addCondition(condition);
-                if (table.dependsOnStoredRows()) {
-                    request.addWrittenKeys(
-                            LaterWrites.createReadMarker(condition.keys().tableId()));
-                }
             }
+            table.findReadMarker().ifPresent(request::addWrittenKeys);
         }
         if (terms.erasure instanceof ErasureCommit erasure) {
             erasure.listWrittenKeys().forEach(request::addWrittenKeys);

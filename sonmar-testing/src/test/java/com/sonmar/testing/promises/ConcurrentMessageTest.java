@@ -331,6 +331,8 @@ class ConcurrentMessageTest extends TwoSessionFixture {
         INSERT INTO target VALUES (9, 1) ON CONFLICT (id) DO UPDATE SET n = target.n + 1 | 9:91
         INSERT INTO target SELECT id + 10, n FROM target                                 | 9:90 19:90
         BEGIN; TABLE target; INSERT INTO target VALUES (19, 90); COMMIT                  | 9:90 19:90
+        DELETE FROM target WHERE id = 1; INSERT INTO target VALUES (19, 90)              | 9:90 19:90
+        INSERT INTO target VALUES (9, 1) ON CONFLICT DO NOTHING; INSERT INTO target VALUES (19, 90) | 9:90 19:90
         """)
     void reloadOfAKeyedTableFailsBesideAWriteThatHasReadIt(String write, String expectedRows) throws SQLException {
         second.execute("INSERT INTO target VALUES (9, 90)");
@@ -339,6 +341,17 @@ class ConcurrentMessageTest extends TwoSessionFixture {
 
         first.assertFails("40001", "COMMIT");
         assertRows("target", expectedRows);
+    }
+
+    @Test
+    void transactionThatHasSkippedAStoredKeyFailsAfterAReload() throws SQLException {
+        second.execute("INSERT INTO target VALUES (9, 90)");
+        second.execute(
+                "BEGIN; INSERT INTO target VALUES (9, 1) ON CONFLICT DO NOTHING; INSERT INTO target VALUES (19, 90)");
+        first.execute("TRUNCATE target; INSERT INTO target VALUES (1, 10)");
+
+        second.assertFails("40001", "COMMIT");
+        assertRows("target", "1:10");
     }
 
     /** Some of the writer's statements fall between the cut of a TRUNCATE and its barrier. The load has only their positive keys. */
