@@ -23,6 +23,7 @@ Each file here records one design decision: the problem, the options with their 
 - [one-commit-write-path](one-commit-write-path.md): How conflicts, idempotency keys and small writes use one commit request.
 - [transaction-semantics](transaction-semantics.md): What commits together, what a retry does, and how a reload treats concurrent writes.
 - [write-semantics-review](write-semantics-review.md): Which disputed outcomes of writes equal PostgreSQL's, and which stay open.
+- [archive-conflicts](archive-conflicts.md): Conflicts between the writers of one archive.
 - [erasure](erasure.md): How rows leave a table without a key, and why panels do not start again.
 - [returning-and-merge](returning-and-merge.md): How returned rows follow a replay, and when a `MERGE` can be replayed.
 - [version-column](version-column.md): Where late and partial changes are resolved, and where a deleted key keeps its version.
@@ -69,6 +70,7 @@ Each file here records one design decision: the problem, the options with their 
 - [content-changes](content-changes.md): How views outlast imports and retention.
 - [partial-invalidation](partial-invalidation.md): How views and segments outlast changes of columns, shards and the workload.
 - [shared-refreshes](shared-refreshes.md): How many dashboards refresh one view.
+- [worker-failover](worker-failover.md): Why a failover moves one worker's work instead of its group's.
 - [warm-handover](warm-handover.md): When work moves to a new or returned worker.
 - [shared-column-indexes](shared-column-indexes.md): How views share the filtering of new rows, and how far they remain from the roofline.
 - [early-steps](early-steps.md): What a view's step costs, and how it leaves the refresh's critical path.
@@ -120,6 +122,7 @@ Each file here records one design decision: the problem, the options with their 
 - [backlog](backlog.md): Why saturated workers failed cheap panels too, and which panels give way.
 - [large-queries](large-queries.md): How large queries queue, and leave CPU and memory to refreshes.
 - [query-isolation](query-isolation.md): How one query could end a node, and the limits that prevent it.
+- [heap-roles](heap-roles.md): Each role's fixed buffers, and what shrank so that the limits add up.
 - [memory-budget](memory-budget.md): One budget for the heap of a node, and why its accounts cannot deadlock.
 - [memory-leads](memory-leads.md): Suspicions of unbounded memory, and the result of checking each.
 - [resident-memory](resident-memory.md): Why a JVM kept its whole heap resident, the off-heap allocator, tails that were read twice, and the garbage of ingest.

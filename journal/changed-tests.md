@@ -193,12 +193,23 @@ A model that wrote neither judged both as strict as before.
 | `ColumnCacheTest` clears the reader's chunks before each read (`8a3d83f7`) | The read after the file's deletion can no longer hit the reader's cache. The test fails if the disk cache admits no scan, and if it admits every scan. |
 | `SummaryTest` has a `summary.max-cell-fraction` of 0.95 instead of 0.6 (`c5f84152`) | That only admits summaries, and every comparison with a scan stays. At 0.6, `randomPanelsEqualTheirScans` gets no summary and times out; the other seven pass. `SummaryChooserTest` tests the limit, at its default. |
 
-## Changes that no second model has reviewed
+## Changes since release 0.4.0
+
+A model that wrote none of them judged these by reading.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `bench chaos` (`VersionClient`) | The update of a key that it has deleted may be refused; the key must still have no row. | As strict for data. It accepts both outcomes, so it does not check the refusal. |
+| `VersionColumnTest` | A stale partial update is now refused, and skipped only if no value is lost. | As strict against silent loss. The former expected failure is met by a refusal, which is another contract; the remaining case is an expected failure. |
+| `SchemaEditorTest.materializedViewOfAnEarlierReleaseDependsOnNoSession` | The expected failure now expects a refusal. | Acceptable, although it no longer binds the view without whole rows. |
+| `ViewRecoveryTest` | Only a view over history is computed before its first request if its saved state has expired. | It gives up a guarantee of speed, and no check of an answer. |
+| `SegmentCellsTest` | `amount * store > 1` is now supported, and `amount * id > 1` is the unsupported case. | As strict. |
+| `ConcurrentMessageTest`, `TokenExportTest`, `AtomicMessageTest` | A keyed reload commits beside inserts, and its `TRUNCATE` takes a barrier. | As strict: each case asserts the exact rows, or keeps `40001` with a write that reads. |
+| `SummaryMaintainerTest` | A backfill keeps its other days beside an erasure. | Stricter. |
+
+No second model has reviewed these:
 
 | Test | Change |
 | --- | --- |
-| `bench chaos` (`VersionClient`) | The update of a key that it has deleted may be refused; the key must still have no row. |
-| `VersionColumnTest` | A stale partial update is now refused, and skipped only if no value is lost. Four tests replace the expected failure that applied partial updates in any order; the remaining case is a new one. |
-| `SchemaEditorTest.materializedViewOfAnEarlierReleaseDependsOnNoSession` | The expected failure now expects a refusal. |
-| `ViewRecoveryTest` | Only a view over history is computed before its first request if its saved state has expired. |
-| `SegmentCellsTest` | `amount * store > 1` is now supported, and `amount * id > 1` is the unsupported case. |
+| `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. |
+| `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower, but it still passes without the doubled limit, which only `readsOnlyTheLateRowsBeforeTrimmedSets` notices. |

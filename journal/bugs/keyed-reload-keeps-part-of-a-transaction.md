@@ -5,4 +5,4 @@
 - **Cause:** A `TRUNCATE` has two points, its cut and its later barrier. Readers drop the entries before the barrier, but `LaterWrites` repeated those since the cut.
 - **Fix:** It skips the entries below the barrier's version.
 - **Cost:** None.
-- **Test:** `ConcurrentMessageTest.reloadOfAKeyedTableKeepsOrRemovesEachConcurrentStatementWhole`.
+- **Test:** `KeyedReloadTest.keepsOrRemovesEachConcurrentStatementWhole`.

@@ -5,4 +5,4 @@
 - **Cause:** Only a statement with changes marked the table as read. One without changes thus preceded the reload, while the `INSERT` followed it.
 - **Fix:** A commit writes the marker if any of its statements has read the table's rows. If the `TRUNCATE` commits first, such a transaction with changes of that table fails with `40001`.
 - **Cost:** That error is new, and those transactions are no longer committed in a group.
-- **Test:** Two cases of `ConcurrentMessageTest.reloadOfAKeyedTableFailsBesideAWriteThatHasReadIt`, and `transactionThatHasSkippedAStoredKeyFailsAfterAReload`.
+- **Test:** Two cases of `ConcurrentMessageTest.reloadOfAKeyedTableFailsBesideAWriteThatHasReadIt`, and `KeyedReloadTest.transactionThatHasSkippedAStoredKeyFailsAfterAReload`.
